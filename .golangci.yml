@@ -164,6 +164,7 @@ linters:
             - github.com/tyto-store/tyto/internal/failpoint
             - github.com/tyto-store/tyto/internal/flow
             - github.com/tyto-store/tyto/internal/topology
+            - github.com/tyto-store/tyto/internal/cors
             - github.com/tyto-store/tyto/internal/lifecycle
             - github.com/tyto-store/tyto/internal/object
             - github.com/tyto-store/tyto/internal/sigv4

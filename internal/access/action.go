@@ -11,6 +11,7 @@ const (
 	PutObject        Action = "s3:PutObject"
 	GetObjectTagging Action = "s3:GetObjectTagging"
 	PutObjectTagging Action = "s3:PutObjectTagging"
+	TagResource      Action = "s3:TagResource"
 	ListBucket       Action = "s3:ListBucket"
 	ListAllMyBuckets Action = "s3:ListAllMyBuckets"
 )
@@ -36,7 +37,8 @@ var actionNamesByMode = map[mode]string{
 		GetBucketLogging GetBucketNotification GetBucketObjectLockConfiguration GetBucketOwnershipControls GetBucketPolicy
 		GetBucketPolicyStatus GetBucketPublicAccessBlock GetBucketRequestPayment GetBucketTagging GetBucketVersioning
 		GetBucketWebsite GetEncryptionConfiguration GetIntelligentTieringConfiguration GetInventoryConfiguration
-		GetLifecycleConfiguration GetMetricsConfiguration GetReplicationConfiguration GetAccountPublicAccessBlock`,
+		GetLifecycleConfiguration GetMetricsConfiguration GetReplicationConfiguration GetAccountPublicAccessBlock
+		ListTagsForResource`,
 	modeReadPut: `PutObject PutObjectAcl PutObjectVersionAcl AbortMultipartUpload CreateBucket`,
 	modeReadWrite: `DeleteObject DeleteObjectVersion PutObjectTagging PutObjectVersionTagging DeleteObjectTagging
 		DeleteObjectVersionTagging PutObjectLegalHold PutObjectRetention BypassGovernanceRetention RestoreObject
@@ -46,7 +48,7 @@ var actionNamesByMode = map[mode]string{
 		PutBucketOwnershipControls PutBucketPolicy PutBucketPublicAccessBlock PutBucketRequestPayment PutBucketTagging
 		PutBucketVersioning PutBucketWebsite PutEncryptionConfiguration PutIntelligentTieringConfiguration
 		PutInventoryConfiguration PutLifecycleConfiguration PutMetricsConfiguration PutReplicationConfiguration
-		PutAccountPublicAccessBlock`,
+		PutAccountPublicAccessBlock TagResource UntagResource`,
 }
 
 type actionProperties struct {

@@ -81,6 +81,8 @@ type condition struct {
 	matchers      []func(value string) bool
 	isNegated     bool
 	holdsIfAbsent bool
+	// limitsCallers is set if the condition holds only for the keys or networks that it names.
+	limitsCallers bool
 }
 
 func (c *condition) holds(evaluated *evaluation, isDeny bool) bool {
@@ -164,6 +166,7 @@ func (p *parser) parseCondition(operatorName, key string, values []string) (cond
 		return parsed, fmt.Errorf("the condition operator %s does not apply to the key %s", operatorName, key)
 	}
 	parsed.isNegated, parsed.holdsIfAbsent = selected.isNegated, isOptional || isForAll || selected.isNegated && !isForAny
+	parsed.limitsCallers = !parsed.isNegated && !slices.ContainsFunc(values, func(value string) bool { return !isFixedCaller(parsed.key, value) })
 	for _, value := range values {
 		matcher, err := selected.parseMatcher(p, value)
 		if err != nil {
@@ -172,6 +175,15 @@ func (p *parser) parseCondition(operatorName, key string, values []string) (cond
 		parsed.matchers = append(parsed.matchers, matcher)
 	}
 	return parsed, nil
+}
+
+// isFixedCaller reports whether value names one access key, or a network that is at most a /8 of IPv4 or a /32 of IPv6.
+func isFixedCaller(key, value string) bool {
+	if key == "aws:sourceip" {
+		network, err := netip.ParsePrefix(value) // A value without a length is one address.
+		return err != nil || network.Bits() >= network.Addr().BitLen()/4
+	}
+	return (key == "aws:userid" || key == "aws:principalarn") && !strings.ContainsAny(value, "*?")
 }
 
 func parseEqualityMatcher(isEqual func(a, b string) bool) func(*parser, string) (func(string) bool, error) {

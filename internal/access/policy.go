@@ -15,7 +15,7 @@ type Request struct {
 	// IsListing is set if the response can name every key that starts with Prefix.
 	IsListing bool
 	Prefix    string
-	// IsPartOfPut is set if the action only describes an object that the request creates, so a grant needs no more for it.
+	// IsPartOfPut is set if the action only describes an object or a bucket that the request creates, so a grant needs no more for it.
 	IsPartOfPut bool
 }
 
@@ -84,6 +84,16 @@ func (p *Principal) Allows(request *Request, bucketPolicy *Policy, environment E
 // HasGrantIn reports whether the grants of p cover any key of bucket.
 func (p *Principal) HasGrantIn(bucket string) bool {
 	return len(p.Key.Grants) == 0 || slices.ContainsFunc(p.Key.Grants, func(grant *topology.Grant) bool { return matchesBucket(grant, bucket) })
+}
+
+// IsPublicPolicy reports whether text is a bucket policy that S3 calls public: it allows something to the principal *, without
+// a condition that limits the keys or the addresses. Such a policy admits every access key, but no anonymous request.
+func IsPublicPolicy(text []byte, bucket string) bool {
+	policy, err := ParseBucketPolicy(text, bucket)
+	return err == nil && slices.ContainsFunc(policy.statements, func(s statement) bool {
+		return !s.isDeny && s.keyIDs == nil && s.actions != actionSet{} &&
+			!slices.ContainsFunc(s.conditions, func(c condition) bool { return c.limitsCallers })
+	})
 }
 
 // ListKeyIDs returns the access keys that p names, in any order and with repetitions.

@@ -76,14 +76,23 @@ func (Versioning) EnumDescriptor() ([]byte, []int) {
 type BucketConfiguration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// JSON text.
-	Policy            []byte     `protobuf:"bytes,8,opt,name=policy,proto3" json:"policy,omitempty"`
-	Versioning        Versioning `protobuf:"varint,32,opt,name=versioning,proto3,enum=tyto.metadata.Versioning" json:"versioning,omitempty"`
-	Lifecycle         []byte     `protobuf:"bytes,40,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
-	QuotaBytes        uint64     `protobuf:"varint,41,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
-	QuotaObjects      uint64     `protobuf:"varint,42,opt,name=quota_objects,json=quotaObjects,proto3" json:"quota_objects,omitempty"`
-	EncryptsByDefault bool       `protobuf:"varint,48,opt,name=encrypts_by_default,json=encryptsByDefault,proto3" json:"encrypts_by_default,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Policy []byte `protobuf:"bytes,8,opt,name=policy,proto3" json:"policy,omitempty"`
+	// Fields 9 to 16 are an object.BucketSettings.
+	Tags                   []byte     `protobuf:"bytes,9,opt,name=tags,proto3" json:"tags,omitempty"`
+	Cors                   []byte     `protobuf:"bytes,10,opt,name=cors,proto3" json:"cors,omitempty"`
+	HasPublicAccessBlock   bool       `protobuf:"varint,11,opt,name=has_public_access_block,json=hasPublicAccessBlock,proto3" json:"has_public_access_block,omitempty"`
+	BlocksPublicAcls       bool       `protobuf:"varint,12,opt,name=blocks_public_acls,json=blocksPublicAcls,proto3" json:"blocks_public_acls,omitempty"`
+	IgnoresPublicAcls      bool       `protobuf:"varint,13,opt,name=ignores_public_acls,json=ignoresPublicAcls,proto3" json:"ignores_public_acls,omitempty"`
+	BlocksPublicPolicy     bool       `protobuf:"varint,14,opt,name=blocks_public_policy,json=blocksPublicPolicy,proto3" json:"blocks_public_policy,omitempty"`
+	RestrictsPublicBuckets bool       `protobuf:"varint,15,opt,name=restricts_public_buckets,json=restrictsPublicBuckets,proto3" json:"restricts_public_buckets,omitempty"`
+	ObjectOwnership        []byte     `protobuf:"bytes,16,opt,name=object_ownership,json=objectOwnership,proto3" json:"object_ownership,omitempty"`
+	Versioning             Versioning `protobuf:"varint,32,opt,name=versioning,proto3,enum=tyto.metadata.Versioning" json:"versioning,omitempty"`
+	Lifecycle              []byte     `protobuf:"bytes,40,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	QuotaBytes             uint64     `protobuf:"varint,41,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	QuotaObjects           uint64     `protobuf:"varint,42,opt,name=quota_objects,json=quotaObjects,proto3" json:"quota_objects,omitempty"`
+	EncryptsByDefault      bool       `protobuf:"varint,48,opt,name=encrypts_by_default,json=encryptsByDefault,proto3" json:"encrypts_by_default,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *BucketConfiguration) Reset() {
@@ -119,6 +128,62 @@ func (*BucketConfiguration) Descriptor() ([]byte, []int) {
 func (x *BucketConfiguration) GetPolicy() []byte {
 	if x != nil {
 		return x.Policy
+	}
+	return nil
+}
+
+func (x *BucketConfiguration) GetTags() []byte {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *BucketConfiguration) GetCors() []byte {
+	if x != nil {
+		return x.Cors
+	}
+	return nil
+}
+
+func (x *BucketConfiguration) GetHasPublicAccessBlock() bool {
+	if x != nil {
+		return x.HasPublicAccessBlock
+	}
+	return false
+}
+
+func (x *BucketConfiguration) GetBlocksPublicAcls() bool {
+	if x != nil {
+		return x.BlocksPublicAcls
+	}
+	return false
+}
+
+func (x *BucketConfiguration) GetIgnoresPublicAcls() bool {
+	if x != nil {
+		return x.IgnoresPublicAcls
+	}
+	return false
+}
+
+func (x *BucketConfiguration) GetBlocksPublicPolicy() bool {
+	if x != nil {
+		return x.BlocksPublicPolicy
+	}
+	return false
+}
+
+func (x *BucketConfiguration) GetRestrictsPublicBuckets() bool {
+	if x != nil {
+		return x.RestrictsPublicBuckets
+	}
+	return false
+}
+
+func (x *BucketConfiguration) GetObjectOwnership() []byte {
+	if x != nil {
+		return x.ObjectOwnership
 	}
 	return nil
 }
@@ -162,9 +227,18 @@ var File_internal_metadata_configuration_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_configuration_proto_rawDesc = "" +
 	"\n" +
-	"%internal/metadata/configuration.proto\x12\rtyto.metadata\"\xfc\x01\n" +
+	"%internal/metadata/configuration.proto\x12\rtyto.metadata\"\xd0\x04\n" +
 	"\x13BucketConfiguration\x12\x16\n" +
-	"\x06policy\x18\b \x01(\fR\x06policy\x129\n" +
+	"\x06policy\x18\b \x01(\fR\x06policy\x12\x12\n" +
+	"\x04tags\x18\t \x01(\fR\x04tags\x12\x12\n" +
+	"\x04cors\x18\n" +
+	" \x01(\fR\x04cors\x125\n" +
+	"\x17has_public_access_block\x18\v \x01(\bR\x14hasPublicAccessBlock\x12,\n" +
+	"\x12blocks_public_acls\x18\f \x01(\bR\x10blocksPublicAcls\x12.\n" +
+	"\x13ignores_public_acls\x18\r \x01(\bR\x11ignoresPublicAcls\x120\n" +
+	"\x14blocks_public_policy\x18\x0e \x01(\bR\x12blocksPublicPolicy\x128\n" +
+	"\x18restricts_public_buckets\x18\x0f \x01(\bR\x16restrictsPublicBuckets\x12)\n" +
+	"\x10object_ownership\x18\x10 \x01(\fR\x0fobjectOwnership\x129\n" +
 	"\n" +
 	"versioning\x18  \x01(\x0e2\x19.tyto.metadata.VersioningR\n" +
 	"versioning\x12\x1c\n" +

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -8,12 +9,18 @@ import (
 
 // CreateBucket creates an empty bucket.
 func (s *Service) CreateBucket(ctx context.Context, name string) error {
-	if err := CheckBucketName(name); err != nil {
+	return s.CreateBucketWithSettings(ctx, name, BucketSettings{})
+}
+
+// CreateBucketWithSettings creates an empty bucket and its settings in one step.
+func (s *Service) CreateBucketWithSettings(ctx context.Context, name string, settings BucketSettings) error {
+	var configuration metadata.BucketConfiguration
+	if err := cmp.Or(CheckBucketName(name), settings.storeIn(&configuration)); err != nil {
 		return err
 	}
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
-	_, err := s.metadata.CreateBucket(ctx, name)
+	_, err := s.metadata.CreateConfiguredBucket(ctx, name, metadata.EncodeMessage(&configuration))
 	return translateError(err)
 }
 
@@ -25,7 +32,11 @@ func (s *Service) GetBucket(ctx context.Context, name string) (Bucket, error) {
 	if err != nil {
 		return Bucket{}, translateError(err)
 	}
-	return toBucket(record), nil
+	var configuration metadata.BucketConfiguration
+	bucket := toBucket(record)
+	err = record.DecodeConfiguration(&configuration)
+	bucket.BucketSettings = toBucketSettings(&configuration)
+	return bucket, translateError(err)
 }
 
 // ListBuckets returns every bucket, ordered by name.

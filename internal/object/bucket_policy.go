@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/metadata"
 	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 )
@@ -17,9 +18,11 @@ type BucketPolicies interface {
 	// IsBucketPolicyCached reports whether every operation since policy was returned has used it. A shard refuses an
 	// operation that uses a replaced policy, so the result of one then proves that policy was current.
 	IsBucketPolicyCached(policy BucketPolicy) bool
-	// SetBucketPolicy deletes the policy if text is empty.
+	// SetBucketPolicy deletes the policy if text is empty. It enforces PublicAccessBlock.BlockPublicPolicy.
 	SetBucketPolicy(ctx context.Context, bucket string, text []byte) error
 }
+
+var errPublicPolicy = &Error{Code: "AccessDenied", Message: "The policy allows the principal *, and the public access block of the bucket has BlockPublicPolicy."}
 
 // ClosureAuthorizer is a Caller that checks the deletion or configuration of a bucket against its policy.
 type ClosureAuthorizer = metadataclient.ClosureAuthorizer
@@ -27,7 +30,9 @@ type ClosureAuthorizer = metadataclient.ClosureAuthorizer
 // BucketPolicy is the policy of one version of a bucket. The zero value is that of a bucket that does not exist.
 type BucketPolicy struct {
 	// Text is empty if the bucket has no policy. It must not be modified.
-	Text      []byte
+	Text []byte
+	// CORS is that of BucketSettings. It is here because it is confirmed with the policy.
+	CORS      []byte
 	HasBucket bool
 	source    *metadata.Bucket
 }
@@ -40,7 +45,7 @@ func toBucketPolicy(bucket *metadata.Bucket, err error) (BucketPolicy, error) {
 	if err == nil {
 		err = bucket.DecodeConfiguration(&configuration)
 	}
-	return BucketPolicy{Text: configuration.Policy, HasBucket: true, source: bucket}, translateError(err)
+	return BucketPolicy{Text: configuration.Policy, CORS: configuration.Cors, HasBucket: true, source: bucket}, translateError(err)
 }
 
 // ResolveBucketPolicy implements BucketPolicies.
@@ -68,6 +73,9 @@ func (s *Service) SetBucketPolicy(ctx context.Context, bucket string, text []byt
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
 	return translateError(s.metadata.ConfigureBucket(ctx, bucket, func(configuration *metadata.BucketConfiguration) error {
+		if configuration.BlocksPublicPolicy && access.IsPublicPolicy(text, bucket) {
+			return errPublicPolicy
+		}
 		configuration.Policy = text
 		return nil
 	}))

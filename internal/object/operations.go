@@ -8,7 +8,8 @@ import (
 
 // Operations lists the S3 operations. *Service implements it; a protocol front end depends on it.
 type Operations interface {
-	CreateBucket(ctx context.Context, name string) error
+	CreateBucketWithSettings(ctx context.Context, name string, settings BucketSettings) error
+	UpdateBucketSettings(ctx context.Context, name string, update func(*BucketSettings)) error
 	GetBucket(ctx context.Context, name string) (Bucket, error)
 	// ListBuckets returns every bucket, ordered by name.
 	ListBuckets(ctx context.Context) ([]Bucket, error)

@@ -30,6 +30,8 @@ const UnknownSize = -1
 type Bucket struct {
 	Name         string
 	CreationTime time.Time
+	// BucketSettings is set only by GetBucket.
+	BucketSettings
 }
 
 // Info describes one version of an object.

@@ -60,7 +60,7 @@ func validateKey(key string) error {
 }
 
 func validateObject(key string, tags Pairs) error {
-	return cmp.Or(validateKey(key), validateTags(tags))
+	return cmp.Or(validateKey(key), validateTags(tags, MaxTagCount))
 }
 
 func validatePartNumber(partNumber int) error {
@@ -70,15 +70,15 @@ func validatePartNumber(partNumber int) error {
 	return nil
 }
 
-func validateTags(tags Pairs) error {
+func validateTags(tags Pairs, maxCount int) error {
 	if len(tags) == 0 {
 		return nil
 	}
 	names := make(map[string]bool, MaxTagCount)
 	for name, value := range tags.All() {
 		switch {
-		case len(names) == MaxTagCount:
-			return ErrInvalidTag.withMessage("An object can have at most %d tags.", MaxTagCount)
+		case len(names) == maxCount:
+			return ErrInvalidTag.withMessage("The resource can have at most %d tags.", maxCount)
 		case len(name) == 0 || utf8.RuneCount(name) > maxTagNameLength || !utf8.Valid(name):
 			return ErrInvalidTag.withMessage("A tag key must have 1 to %d characters of UTF-8.", maxTagNameLength).WithField("TagKey", string(name))
 		case utf8.RuneCount(value) > maxTagValueLength || !utf8.Valid(value):

@@ -18,7 +18,7 @@ func TestBucketNames(t *testing.T) {
 
 func TestKeyAndTagLimits(t *testing.T) {
 	require.NoError(t, validateObject(strings.Repeat("k", MaxKeyLength), AppendPair(nil, strings.Repeat("é", 128), strings.Repeat("é", 256))))
-	require.NoError(t, validateTags(AppendPair(nil, "name", "\t\n\r \x7f\ufffd\U0001f600")))
+	require.NoError(t, validateTags(AppendPair(nil, "name", "\t\n\r \x7f\ufffd\U0001f600"), MaxTagCount))
 	require.ErrorIs(t, validateKey(strings.Repeat("k", MaxKeyLength+1)), ErrKeyTooLong)
 	require.ErrorIs(t, validateKey("\xff"), ErrInvalidArgument)
 	for _, tags := range []Pairs{
@@ -31,6 +31,6 @@ func TestKeyAndTagLimits(t *testing.T) {
 		AppendPair(nil, "name", "\ufffe"),
 		AppendPair(nil, "\uffff", ""),
 	} {
-		require.ErrorIs(t, validateTags(tags), ErrInvalidTag)
+		require.ErrorIs(t, validateTags(tags, MaxTagCount), ErrInvalidTag)
 	}
 }

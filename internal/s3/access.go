@@ -82,8 +82,7 @@ func (c *call) confirmAccess() error {
 	c.isAccessConfirmed = true
 	_, err := c.confirmPermissions()
 	if err != nil && !c.hasSentDeclaration {
-		c.exchange.ClearHeaders()
-		c.addRequestIDHeader()
+		c.resetHeaders()
 	}
 	return err
 }
@@ -98,15 +97,18 @@ func (c *call) confirmFailure(err error) error {
 		return accessErr
 	}
 	if code == "NoSuchKey" && !c.mayRevealAbsence() {
-		c.exchange.ClearHeaders()
-		c.addRequestIDHeader()
+		c.resetHeaders()
 		return errAccessDenied
 	}
 	return err
 }
 
 func (c *call) checkExpectedOwners() error {
-	for _, header := range [...]string{expectedOwnerHeader, expectedSourceOwnerHeader} {
+	headers := [...]string{expectedOwnerHeader, expectedSourceOwnerHeader}
+	if c.isControl {
+		headers[1] = accountIDHeader
+	}
+	for _, header := range headers {
 		if expected := c.joinHeader(header); expected != "" && expected != ownerID && expected != access.AccountID {
 			return newError("AccessDenied", "%s is %q, but the owner of every bucket is %q.", header, expected, ownerID)
 		}

@@ -67,7 +67,7 @@ func (s *policyStore) ResolveBucketPolicy(_ context.Context, bucket string) (obj
 	if text := s.text.Load(); text != nil && bucket == "lake" {
 		return object.BucketPolicy{Text: []byte(*text), HasBucket: true}, nil
 	}
-	return object.BucketPolicy{HasBucket: true}, nil
+	return object.BucketPolicy{CORS: testSettings.CORS, HasBucket: true}, nil
 }
 
 func (s *policyStore) GetBucketPolicy(ctx context.Context, bucket string) (object.BucketPolicy, error) {

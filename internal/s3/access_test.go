@@ -69,7 +69,10 @@ func TestInvalidCredentialsAreRefusedOnEveryOperation(t *testing.T) {
 
 func TestGrantsAreEnforcedOnEveryOperation(t *testing.T) {
 	always := []string{"ListBuckets"}
-	inBucket := slices.Concat(always, []string{"HeadBucket", "GetBucketLocation", "GetBucketLifecycleConfiguration", "GetBucketVersioning", "GetBucketEncryption"})
+	inBucket := slices.Concat(always, []string{
+		"HeadBucket", "GetBucketLocation", "GetBucketLifecycleConfiguration", "GetBucketVersioning", "GetBucketEncryption",
+		"GetBucketTagging", "ListTagsForResource", "GetBucketCors", "GetPublicAccessBlock", "GetBucketOwnershipControls",
+	})
 	reads := slices.Concat(inBucket, []string{
 		"GetObject", "HeadObject", "GetObjectTagging", "GetObjectAttributes", "ListParts",
 		"ListObjects", "ListObjectsV2", "ListObjectVersions", "ListMultipartUploads",
@@ -78,7 +81,11 @@ func TestGrantsAreEnforcedOnEveryOperation(t *testing.T) {
 		"PutObject", "CopyObject", "DeleteObject", "DeleteObjects", "PutObjectTagging", "PutObjectAcl", "DeleteObjectTagging",
 		"CreateMultipartUpload", "UploadPart", "UploadPartCopy", "CompleteMultipartUpload", "AbortMultipartUpload",
 	})
-	all := slices.Concat(writes, []string{"CreateBucket", "DeleteBucket", "PutBucketLifecycleConfiguration", "DeleteBucketLifecycle", "PutBucketAcl", "PutBucketVersioning", "PutBucketEncryption", "DeleteBucketEncryption"})
+	all := slices.Concat(writes, []string{
+		"CreateBucket", "DeleteBucket", "PutBucketLifecycleConfiguration", "DeleteBucketLifecycle", "PutBucketAcl", "PutBucketVersioning", "PutBucketEncryption", "DeleteBucketEncryption",
+		"PutBucketTagging", "DeleteBucketTagging", "TagResource", "UntagResource", "PutBucketCors", "DeleteBucketCors",
+		"PutPublicAccessBlock", "DeletePublicAccessBlock", "PutBucketOwnershipControls", "DeleteBucketOwnershipControls",
+	})
 
 	store := &recordingStore{}
 	server := startServer(t, Config{Objects: store})
@@ -158,7 +165,7 @@ func TestSplittingASignedHeaderDoesNotChangeTheCopySource(t *testing.T) {
 
 func TestEveryOperationDeclaresAKnownAction(t *testing.T) {
 	for _, declared := range operations[1:] {
-		require.True(t, declared.isSTS || declared.action.IsKnown(), "%s has the action %q", declared.name, declared.action)
+		require.True(t, declared.isSTS || declared == preflightOperation || declared.action.IsKnown(), "%s has the action %q", declared.name, declared.action)
 	}
 	require.False(t, (&access.Principal{Key: unrestrictedKey}).Allows(&access.Request{Action: unknownOperation.action, Bucket: "lake"}, nil, nil))
 }

@@ -10,7 +10,7 @@ import (
 
 // isRefused reports whether the request has failed for its credentials or its permissions.
 func (c *call) isRefused() bool {
-	return c.status == http.StatusForbidden || c.principal.Key == nil && c.status < http.StatusInternalServerError
+	return c.status == http.StatusForbidden || c.principal.Key == nil && c.status >= http.StatusBadRequest && c.status < http.StatusInternalServerError
 }
 
 // auditRequest follows the response. DeleteObjects also has a line for each key that it may have deleted.

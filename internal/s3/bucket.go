@@ -1,12 +1,14 @@
 package s3
 
 import (
+	"bytes"
 	"encoding/xml"
 	"errors"
 	"net/http"
 	"slices"
 	"strings"
 
+	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/object"
 )
 
@@ -25,39 +27,69 @@ func init() {
 }
 
 func (c *call) createBucket() error {
-	if err := c.checkBucketConfiguration(); err != nil {
+	tags, err := c.readCreationTags()
+	if err == nil && len(tags) > 0 {
+		err = c.requirePermission(access.Request{Action: access.TagResource, Bucket: c.bucket, IsPartOfPut: true})
+	}
+	if err != nil {
 		return err
 	}
-	err := c.objects.CreateBucket(c.ctx, c.bucket)
+	settings := object.BucketSettings{Tags: tags, ObjectOwnership: toStoredOwnership(c.getHeader(ownershipHeader))}
+	err = c.objects.CreateBucketWithSettings(c.ctx, c.bucket, settings)
 	// In its default region, S3 lets the owner create a bucket again, and clients rely on that.
-	if err != nil && (!errors.Is(err, object.ErrBucketExists) || c.server.config.Region != DefaultRegion) {
+	if errors.Is(err, object.ErrBucketExists) && c.server.config.Region == DefaultRegion {
+		err = c.checkExistingSettings(&settings)
+	}
+	if err != nil {
 		return err
 	}
 	c.exchange.AddHeader("Location", "/"+c.bucket)
 	return c.respond(http.StatusOK, nil)
 }
 
-// checkBucketConfiguration accepts the cluster's region, and the region that the client is configured
+// checkExistingSettings returns ErrBucketExists if a repeated creation asks for settings that the bucket does not have.
+func (c *call) checkExistingSettings(requested *object.BucketSettings) error {
+	hasTags, hasOwnership := len(requested.Tags) > 0, c.getHeader(ownershipHeader) != ""
+	if !hasTags && !hasOwnership {
+		return nil
+	}
+	existing, err := c.objects.GetBucket(c.ctx, c.bucket)
+	if err == nil && (hasTags && !bytes.Equal(existing.Tags, requested.Tags) || hasOwnership && existing.ObjectOwnership != requested.ObjectOwnership) {
+		return object.ErrBucketExists
+	}
+	return err
+}
+
+// readCreationTags accepts the cluster's region, and the region that the client is configured
 // for, which SDKs repeat in the body.
-func (c *call) checkBucketConfiguration() error {
+func (c *call) readCreationTags() (object.Pairs, error) {
 	data, err := c.readDocument(maxSmallDocumentSize)
 	if err != nil || len(data) == 0 {
-		return err
+		return nil, err
 	}
 	var request struct {
 		XMLName            xml.Name `xml:"CreateBucketConfiguration"`
 		LocationConstraint string
+		Tags               tagListElement
 		Others             []otherElement `xml:",any"`
 	}
 	if err := unmarshalDocument(data, maxSmallDocumentEntries, &request); err != nil {
-		return err
+		return nil, err
 	}
 	region := c.server.config.Region
 	if !slices.Contains([]string{"", region, c.authorization.Region}, request.LocationConstraint) {
-		return newError("InvalidLocationConstraint", "The location is %q; the cluster's region is %q.", request.LocationConstraint, region).
+		return nil, newError("InvalidLocationConstraint", "The location is %q; the cluster's region is %q.", request.LocationConstraint, region).
 			WithField("LocationConstraint", request.LocationConstraint)
 	}
-	return rejectOtherElements(request.Others)
+	return request.Tags.tags, rejectOtherElements(request.Others)
+}
+
+// updateSettings ends a handler.
+func (c *call) updateSettings(status int, update func(*object.BucketSettings)) error {
+	if err := c.objects.UpdateBucketSettings(c.ctx, c.bucket, update); err != nil {
+		return err
+	}
+	return c.respond(status, nil)
 }
 
 func (c *call) deleteBucket() error {

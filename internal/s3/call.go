@@ -37,6 +37,10 @@ type call struct {
 	permissions   permissions
 	operation     *operation
 	bucket, key   string
+	// isControl is set for a request of the S3 Control API.
+	isControl bool
+	// hasCORSDecision is set once the response has any CORS headers that it gets.
+	hasCORSDecision bool
 
 	// signatureTime is the time at which the signature was verified.
 	signatureTime time.Time
@@ -83,6 +87,13 @@ func (c *call) start(server *Server, exchange *httpserver.Exchange) {
 
 func (c *call) addRequestIDHeader() { c.exchange.AddHeaderBytes("x-amz-request-id", c.requestID[:]) }
 
+// resetHeaders removes the headers that describe a result.
+func (c *call) resetHeaders() {
+	c.exchange.ClearHeaders()
+	c.hasCORSDecision = false
+	c.addRequestIDHeader()
+}
+
 // dispatch runs every check that needs no body, and then the operation. A handler either responds or
 // returns an error before it has added a header.
 func (c *call) dispatch() (err error) {
@@ -92,11 +103,11 @@ func (c *call) dispatch() (err error) {
 	if c.request.Query, err = sigv4.AppendQuery(c.request.Query, c.exchange.Query); err != nil {
 		return newError("InvalidURI", "The query string is not valid: %v.", err)
 	}
-	if c.request.Method == http.MethodOptions {
-		return c.servePreflight()
-	}
 	if err := c.parseTarget(); err != nil {
 		return err
+	}
+	if c.request.Method == http.MethodOptions {
+		return c.servePreflight()
 	}
 	if c.isSTSRequest() {
 		return c.serveSTS()
@@ -142,6 +153,9 @@ func (c *call) parseTarget() error {
 	path, err := url.PathUnescape(strings.Clone(path))
 	if err != nil || !isAbsolute || !utf8.ValidString(path) {
 		return newError("InvalidURI", "The path is not percent-encoded UTF-8.")
+	}
+	if c.isControlRequest() {
+		return c.parseBucketARN(path[len(controlTagsPath)-1:])
 	}
 	if c.bucket = c.findHostBucket(); c.bucket != "" {
 		c.key = path
@@ -222,6 +236,7 @@ func (c *call) parseCountParameter(name string, fallback int) (int, error) {
 // response holds nothing that another request needs.
 func (c *call) beginResponse(status int, length int64) {
 	c.permit.release()
+	c.addCORSHeaders(status)
 	c.status, c.sentBytes = status, length
 }
 

@@ -26,6 +26,7 @@ func (c *call) runCopy(source *object.CopySource, copyBytes func(context.Context
 	if c.exchange.CanRespondChunked() {
 		source.OnTransferStart = func() {
 			c.permit.releaseSlot()
+			c.addCORSHeaders(http.StatusOK)
 			keepalive.Go(func() {
 				// It returns before the copy only if the client is gone.
 				defer cancel()

@@ -8,7 +8,7 @@ import (
 	"github.com/tyto-store/tyto/internal/sigv4"
 )
 
-var resourceTypes = [...]string{resourceService: "SERVICE", resourceBucket: "BUCKET", resourceObject: "OBJECT"}
+var resourceTypes = [resourceCount]string{resourceService: "SERVICE", resourceBucket: "BUCKET", resourceObject: "OBJECT", resourceBucketARN: "BUCKET"}
 
 // appendErrorFields appends the elements that S3 gives an error besides its code and message. Those of
 // the error take precedence over those of the request: a copy's NoSuchKey names the source.

@@ -93,13 +93,20 @@ func (c *call) respondError(err error) {
 		return
 	}
 	c.addMarkerHeaders(classified)
-	document := c.startDocument().open("Error")
+	document := c.startDocument()
+	if c.isControl {
+		document = document.open("ErrorResponse")
+	}
+	document = document.open("Error")
 	document = document.text("Code", classified.Code).text("Message", toXMLText(classified.Message))
 	document = c.appendErrorFields(document, err, classified)
 	document = append(document.open("RequestId"), c.requestID[:]...)
 	// Request IDs count up from a random value, so their first half identifies the server process.
 	document = append(document.close("RequestId").open("HostId"), c.requestID[:len(c.requestID)/2]...)
-	if document = document.close("HostId").close("Error"); c.mustAbortFailure(status) {
+	if document = document.close("HostId").close("Error"); c.isControl {
+		document = document.close("ErrorResponse")
+	}
+	if c.mustAbortFailure(status) {
 		c.respondAborted(status, document)
 	} else {
 		_ = c.respondDocument(status, document)

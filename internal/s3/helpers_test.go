@@ -19,6 +19,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/cors"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/sigv4"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -68,11 +69,24 @@ func (s *recordingStore) recordPayload(payload *object.Payload, input any) (_ ob
 	return object.WriteOutput{Checksum: payload.Checksum}, s.record(input)
 }
 
-func (s *recordingStore) CreateBucket(_ context.Context, name string) error { return s.record(name) }
+func (s *recordingStore) CreateBucketWithSettings(_ context.Context, name string, _ object.BucketSettings) error {
+	return s.record(name)
+}
+
+func (s *recordingStore) UpdateBucketSettings(_ context.Context, name string, _ func(*object.BucketSettings)) error {
+	return s.record(name)
+}
+
+// testSettings are those of every bucket.
+var testSettings = func() object.BucketSettings {
+	rules, _ := (&cors.Configuration{Rules: []*cors.Rule{{AllowedOrigins: []string{"*"}, AllowedMethods: []string{"GET"}}}}).MarshalVT()
+	return object.BucketSettings{Tags: object.AppendPair(nil, "a", "b"), CORS: rules, PublicAccessBlock: &object.PublicAccessBlock{}}
+}()
+
 func (s *recordingStore) DeleteBucket(_ context.Context, name string) error { return s.record(name) }
 
 func (s *recordingStore) GetBucket(_ context.Context, name string) (object.Bucket, error) {
-	return object.Bucket{}, s.record(name)
+	return object.Bucket{BucketSettings: testSettings}, s.record(name)
 }
 
 func (s *recordingStore) ListBuckets(context.Context) ([]object.Bucket, error) {
@@ -280,7 +294,9 @@ func (s *testServer) receive(conn net.Conn, method string) testResponse {
 		RequestID string `xml:"RequestId"`
 	}
 	if response.StatusCode >= http.StatusBadRequest && method != http.MethodHead {
-		require.NoError(s.t, xml.Unmarshal(body, &failure), "%s", body)
+		// S3 Control wraps the Error element.
+		unwrapped := strings.NewReplacer("<ErrorResponse>", "", "</ErrorResponse>", "").Replace(string(body))
+		require.NoError(s.t, xml.Unmarshal([]byte(unwrapped), &failure), "%s", body)
 		require.Equal(s.t, response.Header.Get("x-amz-request-id"), failure.RequestID)
 	}
 	return testResponse{response.StatusCode, response.Header, string(body), failure.Code}
@@ -331,4 +347,27 @@ var validRequests = map[string]testRequest{
 	"GetBucketEncryption":    {line: "GET /lake?encryption"},
 	"PutBucketEncryption":    {line: "PUT /lake?encryption", body: wrapEncryptionRule(defaultAlgorithmElement, "<BucketKeyEnabled>true</BucketKeyEnabled>")},
 	"DeleteBucketEncryption": {line: "DELETE /lake?encryption"},
+
+	"GetBucketTagging":    {line: "GET /lake?tagging"},
+	"PutBucketTagging":    {line: "PUT /lake?tagging", body: "<Tagging><TagSet/></Tagging>"},
+	"DeleteBucketTagging": {line: "DELETE /lake?tagging"},
+	"ListTagsForResource": {line: "GET " + lakeTagsPath, headers: accountHeaders},
+	"TagResource":         {line: "POST " + lakeTagsPath, headers: accountHeaders, body: "<TagResourceRequest><Tags/></TagResourceRequest>"},
+	"UntagResource":       {line: "DELETE " + lakeTagsPath + "tagKeys=a&tagKeys=b", headers: accountHeaders},
+
+	"GetBucketCors":    {line: "GET /lake?cors"},
+	"PutBucketCors":    {line: "PUT /lake?cors", body: "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>"},
+	"DeleteBucketCors": {line: "DELETE /lake?cors"},
+
+	"GetPublicAccessBlock":    {line: "GET /lake?publicAccessBlock"},
+	"PutPublicAccessBlock":    {line: "PUT /lake?publicAccessBlock", body: "<PublicAccessBlockConfiguration/>"},
+	"DeletePublicAccessBlock": {line: "DELETE /lake?publicAccessBlock"},
+
+	"GetBucketOwnershipControls":    {line: "GET /lake?ownershipControls"},
+	"PutBucketOwnershipControls":    {line: "PUT /lake?ownershipControls", body: "<OwnershipControls><Rule><ObjectOwnership>ObjectWriter</ObjectOwnership></Rule></OwnershipControls>"},
+	"DeleteBucketOwnershipControls": {line: "DELETE /lake?ownershipControls"},
 }
+
+const lakeTagsPath = controlTagsPath + "arn%3Aaws%3As3%3A%3A%3Alake?"
+
+var accountHeaders = []string{accountIDHeader + ": 000000000000"}

@@ -79,7 +79,7 @@ func (p *permissions) findBucket(name string) *checkedBucket {
 
 // changesBucket reports whether the operation replaces the row of a bucket, which it reads without the cache.
 func (o *operation) changesBucket() bool {
-	return o.resource == resourceBucket && o.isWrite() && o.scope == scopeTarget
+	return (o.resource == resourceBucket || o.resource == resourceBucketARN) && o.isWrite() && o.scope == scopeTarget
 }
 
 // authorize checks the target of the request. Copy sources and the keys of DeleteObjects are checked

@@ -48,7 +48,10 @@ func TestEachActionAllowsAndDeniesOnlyItsOperations(t *testing.T) {
 		{"GetObjectVersion", []string{"HeadObject"}, nil},
 		{"PutObject", upload, copies},
 		{"DeleteObject", []string{"DeleteObject", "DeleteObjects"}, nil},
-		{"*Tagging", []string{"GetObjectTagging", "PutObjectTagging", "DeleteObjectTagging"}, nil},
+		{"*Tagging", []string{"GetObjectTagging", "PutObjectTagging", "DeleteObjectTagging", "GetBucketTagging", "PutBucketTagging", "DeleteBucketTagging"}, nil},
+		{"*Resource", []string{"ListTagsForResource", "TagResource", "UntagResource"}, nil},
+		{"PutBucketCORS", []string{"PutBucketCors", "DeleteBucketCors"}, nil},
+		{"PutBucketPublicAccessBlock", []string{"PutPublicAccessBlock", "DeletePublicAccessBlock"}, nil},
 		{"ListBucket", []string{"ListObjects", "ListObjectsV2", "HeadBucket"}, nil},
 		{"*Multipart*", []string{"AbortMultipartUpload", "ListParts", "ListMultipartUploads"}, nil},
 	} {

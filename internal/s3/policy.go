@@ -11,17 +11,13 @@ import (
 
 func init() {
 	registerFeature(feature{
-		operations: append(listProbeOperations(resourceBucket,
-			probe{name: "GetPublicAccessBlock", action: "s3:GetBucketPublicAccessBlock", selector: "publicAccessBlock", absenceErr: newAbsenceError("NoSuchPublicAccessBlockConfiguration", "public access block")}),
-			&operation{name: "GetBucketPolicy", action: "s3:GetBucketPolicy", resource: resourceBucket, method: "GET", selector: "policy", handle: (*call).getBucketPolicy},
-			&operation{name: "PutBucketPolicy", action: "s3:PutBucketPolicy", resource: resourceBucket, method: "PUT", selector: "policy", handle: (*call).putBucketPolicy},
-			&operation{name: "DeleteBucketPolicy", action: "s3:DeleteBucketPolicy", resource: resourceBucket, method: "DELETE", selector: "policy", handle: (*call).deleteBucketPolicy},
-			&operation{name: "GetBucketPolicyStatus", action: "s3:GetBucketPolicyStatus", resource: resourceBucket, method: "GET", selector: "policyStatus", handle: (*call).getBucketPolicyStatus},
-		),
-		statusByCode: map[string]int{
-			"NoSuchBucketPolicy":                   http.StatusNotFound,
-			"NoSuchPublicAccessBlockConfiguration": http.StatusNotFound,
+		operations: []*operation{
+			{name: "GetBucketPolicy", action: "s3:GetBucketPolicy", resource: resourceBucket, method: "GET", selector: "policy", handle: (*call).getBucketPolicy},
+			{name: "PutBucketPolicy", action: "s3:PutBucketPolicy", resource: resourceBucket, method: "PUT", selector: "policy", handle: (*call).putBucketPolicy},
+			{name: "DeleteBucketPolicy", action: "s3:DeleteBucketPolicy", resource: resourceBucket, method: "DELETE", selector: "policy", handle: (*call).deleteBucketPolicy},
+			{name: "GetBucketPolicyStatus", action: "s3:GetBucketPolicyStatus", resource: resourceBucket, method: "GET", selector: "policyStatus", handle: (*call).getBucketPolicyStatus},
 		},
+		statusByCode: map[string]int{"NoSuchBucketPolicy": http.StatusNotFound},
 	})
 }
 
@@ -47,13 +43,13 @@ func (c *call) getBucketPolicy() error {
 	return c.respond(http.StatusOK, text)
 }
 
-// getBucketPolicyStatus reports no policy as public, because the principal * needs an access key too.
 func (c *call) getBucketPolicyStatus() error {
-	if _, err := c.readBucketPolicy(); err != nil {
+	text, err := c.readBucketPolicy()
+	if err != nil {
 		return err
 	}
 	const root = "PolicyStatus"
-	return c.respondResult(root, c.startResult(root).boolean("IsPublic", false))
+	return c.respondResult(root, c.startResult(root).boolean("IsPublic", access.IsPublicPolicy(text, c.bucket)))
 }
 
 func (c *call) putBucketPolicy() error {

@@ -1,6 +1,8 @@
 package s3
 
 import (
+	"cmp"
+	"encoding/xml"
 	"net/http"
 	"slices"
 
@@ -20,6 +22,14 @@ type probe struct {
 	isList bool
 	// parameters lists further query parameters that have no effect on the response.
 	parameters []string
+	// change, if it has a name, is the operation that can ask for this answer.
+	change change
+}
+
+// change is a PUT that succeeds if its document equals the probe's, or the DELETE of an absent setting. Neither has an effect.
+type change struct {
+	name, method string
+	action       access.Action
 }
 
 const emptyList = "<IsTruncated>false</IsTruncated>"
@@ -32,22 +42,50 @@ func newAbsenceError(code, setting string) *object.Error {
 func init() {
 	registerFeature(feature{
 		operations: listProbeOperations(resourceBucket,
-			probe{name: "GetBucketAbac", action: "s3:GetBucketAbac", selector: "abac", root: "AbacStatus", content: "<Status>Disabled</Status>"},
+			probe{
+				name: "GetBucketAbac", action: "s3:GetBucketAbac", selector: "abac", root: "AbacStatus", content: "<Status>Disabled</Status>",
+				change: change{"PutBucketAbac", "PUT", "s3:PutBucketAbac"},
+			},
 			probe{name: "GetBucketAccelerateConfiguration", action: "s3:GetAccelerateConfiguration", selector: "accelerate", root: "AccelerateConfiguration"},
-			probe{name: "GetBucketLogging", action: "s3:GetBucketLogging", selector: "logging", root: "BucketLoggingStatus"},
-			probe{name: "GetBucketNotificationConfiguration", action: "s3:GetBucketNotification", selector: "notification", root: "NotificationConfiguration"},
-			probe{name: "GetBucketRequestPayment", action: "s3:GetBucketRequestPayment", selector: "requestPayment", root: "RequestPaymentConfiguration", content: "<Payer>BucketOwner</Payer>"},
-			probe{name: "GetBucketReplication", action: "s3:GetReplicationConfiguration", selector: "replication", absenceErr: newAbsenceError("ReplicationConfigurationNotFoundError", "replication configuration")},
-			probe{name: "GetBucketTagging", action: "s3:GetBucketTagging", selector: "tagging", absenceErr: newAbsenceError("NoSuchTagSet", "tags")},
-			probe{name: "GetBucketWebsite", action: "s3:GetBucketWebsite", selector: "website", absenceErr: newAbsenceError("NoSuchWebsiteConfiguration", "website configuration")},
-			probe{name: "ListBucketAnalyticsConfigurations", action: "s3:GetAnalyticsConfiguration", selector: "analytics", root: "ListBucketAnalyticsConfigurationResult", content: emptyList, isList: true},
-			probe{name: "ListBucketIntelligentTieringConfigurations", action: "s3:GetIntelligentTieringConfiguration", selector: "intelligent-tiering", root: "ListBucketIntelligentTieringConfigurationsOutput", content: emptyList, isList: true},
-			probe{name: "ListBucketInventoryConfigurations", action: "s3:GetInventoryConfiguration", selector: "inventory", root: "ListInventoryConfigurationsResult", content: emptyList, isList: true},
-			probe{name: "ListBucketMetricsConfigurations", action: "s3:GetMetricsConfiguration", selector: "metrics", root: "ListMetricsConfigurationsResult", content: emptyList, isList: true},
+			probe{
+				name: "GetBucketLogging", action: "s3:GetBucketLogging", selector: "logging", root: "BucketLoggingStatus",
+				change: change{"PutBucketLogging", "PUT", "s3:PutBucketLogging"},
+			},
+			probe{
+				name: "GetBucketNotificationConfiguration", action: "s3:GetBucketNotification", selector: "notification", root: "NotificationConfiguration",
+				change: change{"PutBucketNotificationConfiguration", "PUT", "s3:PutBucketNotification"},
+			},
+			probe{
+				name: "GetBucketRequestPayment", action: "s3:GetBucketRequestPayment", selector: "requestPayment", root: "RequestPaymentConfiguration", content: "<Payer>BucketOwner</Payer>",
+				change: change{"PutBucketRequestPayment", "PUT", "s3:PutBucketRequestPayment"},
+			},
+			probe{
+				name: "GetBucketReplication", action: "s3:GetReplicationConfiguration", selector: "replication", absenceErr: newAbsenceError("ReplicationConfigurationNotFoundError", "replication configuration"),
+				change: change{"DeleteBucketReplication", "DELETE", "s3:PutReplicationConfiguration"},
+			},
+			probe{
+				name: "GetBucketWebsite", action: "s3:GetBucketWebsite", selector: "website", absenceErr: newAbsenceError("NoSuchWebsiteConfiguration", "website configuration"),
+				change: change{"DeleteBucketWebsite", "DELETE", "s3:DeleteBucketWebsite"},
+			},
+			probe{
+				name: "ListBucketAnalyticsConfigurations", action: "s3:GetAnalyticsConfiguration", selector: "analytics", root: "ListBucketAnalyticsConfigurationResult", content: emptyList, isList: true,
+				change: change{"DeleteBucketAnalyticsConfiguration", "DELETE", "s3:PutAnalyticsConfiguration"},
+			},
+			probe{
+				name: "ListBucketIntelligentTieringConfigurations", action: "s3:GetIntelligentTieringConfiguration", selector: "intelligent-tiering", root: "ListBucketIntelligentTieringConfigurationsOutput", content: emptyList, isList: true,
+				change: change{"DeleteBucketIntelligentTieringConfiguration", "DELETE", "s3:PutIntelligentTieringConfiguration"},
+			},
+			probe{
+				name: "ListBucketInventoryConfigurations", action: "s3:GetInventoryConfiguration", selector: "inventory", root: "ListInventoryConfigurationsResult", content: emptyList, isList: true,
+				change: change{"DeleteBucketInventoryConfiguration", "DELETE", "s3:PutInventoryConfiguration"},
+			},
+			probe{
+				name: "ListBucketMetricsConfigurations", action: "s3:GetMetricsConfiguration", selector: "metrics", root: "ListMetricsConfigurationsResult", content: emptyList, isList: true,
+				change: change{"DeleteBucketMetricsConfiguration", "DELETE", "s3:PutMetricsConfiguration"},
+			},
 		),
 		statusByCode: map[string]int{
 			"NoSuchConfiguration":                   http.StatusNotFound,
-			"NoSuchTagSet":                          http.StatusNotFound,
 			"NoSuchWebsiteConfiguration":            http.StatusNotFound,
 			"ReplicationConfigurationNotFoundError": http.StatusNotFound,
 		},
@@ -62,7 +100,11 @@ func listProbeOperations(target resource, probes ...probe) (list []*operation) {
 		} else if probe.isList {
 			added.parameters = []string{"id", "continuation-token"}
 		}
-		list = append(list, added)
+		if list = append(list, added); probe.change.name != "" {
+			changing := *added
+			changing.name, changing.method, changing.action, changing.handle = probe.change.name, probe.change.method, probe.change.action, probe.serveChange
+			list = append(list, &changing)
+		}
 	}
 	return list
 }
@@ -77,15 +119,52 @@ func (c *call) checkTargetExists() (err error) {
 	return err
 }
 
+// respondIfTargetExists ends a write that has no effect.
+func (c *call) respondIfTargetExists(status int) error {
+	if err := c.checkTargetExists(); err != nil {
+		return err
+	}
+	return c.respond(status, nil)
+}
+
+func (p *probe) serveChange(c *call) error {
+	if p.isList {
+		return cmp.Or(c.checkTargetExists(), p.newUnknownIDError(c))
+	} else if p.change.method == http.MethodDelete {
+		return c.respondIfTargetExists(http.StatusNoContent)
+	}
+	var request struct {
+		XMLName  xml.Name
+		Elements []otherElement `xml:",any"`
+	}
+	if err := c.decodeDocument(maxSmallDocumentSize, maxSmallDocumentEntries, &request); err != nil {
+		return err
+	} else if request.XMLName.Local != p.root {
+		return newError("MalformedXML", "The root element is %.64q; expected %s.", request.XMLName.Local, p.root)
+	}
+	var content document
+	for _, element := range request.Elements {
+		content = content.text(element.XMLName.Local, element.Value)
+	}
+	if string(content) != p.content {
+		return newNotImplementedError("A %s other than the default one", p.root)
+	}
+	return c.respondIfTargetExists(http.StatusOK)
+}
+
+func (p *probe) newUnknownIDError(c *call) error {
+	return newError("NoSuchConfiguration", "The bucket has no %s configuration with the ID %q.", p.selector, c.getParameter("id"))
+}
+
 func (p *probe) serveCall(c *call) error {
 	err := c.checkTargetExists()
-	switch id, hasID := c.findParameter("id"); {
+	switch _, hasID := c.findParameter("id"); {
 	case err != nil:
 		return err
 	case p.absenceErr != nil:
 		return p.absenceErr
 	case hasID:
-		return newError("NoSuchConfiguration", "The bucket has no %s configuration with the ID %q.", p.selector, id)
+		return p.newUnknownIDError(c)
 	}
 	return c.respondResult(p.root, c.startResult(p.root).raw(p.content))
 }

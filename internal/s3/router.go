@@ -21,6 +21,8 @@ const (
 	resourceService resource = iota
 	resourceBucket
 	resourceObject
+	// resourceBucketARN is a bucket in the S3 Control API.
+	resourceBucketARN
 	resourceCount
 )
 
@@ -127,6 +129,8 @@ func (c *call) route() error {
 
 func (c *call) getResource() resource {
 	switch {
+	case c.isControl:
+		return resourceBucketARN
 	case c.bucket == "":
 		return resourceService
 	case c.key == "":
@@ -151,7 +155,7 @@ func (c *call) checkParameters(selected *operation) error {
 			if !utf8.ValidString(parameter.Value) {
 				return object.NewArgumentError(name, parameter.Value, "The query parameter %s is not valid UTF-8.", name)
 			}
-			if index > 0 && c.request.Query[index-1].Name == name {
+			if index > 0 && c.request.Query[index-1].Name == name && name != tagKeysParameter {
 				return object.NewArgumentError(name, parameter.Value, "The query parameter %s is repeated.", name)
 			}
 			if check := parameterChecks[name]; check != nil {

@@ -20,7 +20,7 @@ func TestEveryOperationIsRouted(t *testing.T) {
 	server := startServer(t, Config{Objects: store})
 	// TestProbesAnswerAsS3Does covers the probes.
 	for _, operation := range operations[1:] {
-		hasOwnTest := operation.isProbe || operation.isSTS || strings.Contains(operation.name, "BucketPolicy")
+		hasOwnTest := operation.isProbe || operation.isSTS || operation == preflightOperation || strings.Contains(operation.name, "BucketPolicy")
 		require.True(t, hasOwnTest || validRequests[operation.name].line != "", operation.name)
 	}
 	for name, request := range validRequests {
@@ -44,7 +44,8 @@ func TestUnbuiltFeaturesAreRefusedOnEveryOperation(t *testing.T) {
 			if name == "GetObject" && slices.Contains([]string{"acl", "retention", "legal-hold"}, parameter) {
 				continue // That request is a probe.
 			}
-			if strings.HasSuffix(valid.line, "?"+parameter) {
+			isOtherOperation := parameter == "acl" && (name == "PutObject" || name == "CreateBucket") || name == "DeleteBucket" && (parameter == "website" || parameter == "replication")
+			if isOtherOperation || strings.HasSuffix(valid.line, "?"+parameter) {
 				continue
 			}
 			request := valid
@@ -96,12 +97,12 @@ func TestInvalidRequestsNameTheCauseAndChangeNothing(t *testing.T) {
 		"501 NotImplemented": {
 			{line: "PUT /lake/key?acl", headers: []string{"x-amz-acl: private"}, body: "<AccessControlPolicy/>"}, {line: "GET /lake/key?annotation&annotationName=a"},
 			{line: "PUT /lake?versioning", body: "<VersioningConfiguration><Status>Enabled</Status><MfaDelete>Enabled</MfaDelete></VersioningConfiguration>"},
-			{line: "PUT /lake?tagging"}, {line: "DELETE /lake?tagging"}, {line: "DELETE /lake?uploads"},
+			{line: "DELETE /lake?uploads"},
 			{line: "PUT /lake/key?partNumber=1"}, {line: "PUT /lake/key?uploads"}, {line: "POST /lake"}, {line: "POST /lake/key?select"},
 			{line: "DELETE /lake/key?tagging&uploadId=u"}, {line: "PUT /lake/key?x-amz-acl=public-read"},
 			{line: "DELETE /lake/key", headers: []string{"if-none-match: *"}},
 			{line: "PUT /lake/key?versionId=null"},
-			{line: "PUT /lake", body: "<CreateBucketConfiguration><Tags/></CreateBucketConfiguration>"},
+			{line: "PUT /lake", body: "<CreateBucketConfiguration><Location/></CreateBucketConfiguration>"},
 			put.withHeaders("content-range: bytes 0-4/10"), put.withHeaders("if-unmodified-since: Sat, 29 Oct 1994 19:43:31 GMT"),
 			put.withHeaders("x-amz-content-sha256: STREAMING-AWS4-ECDSA-P256-SHA256-PAYLOAD"),
 			validRequests["CopyObject"].withHeaders("x-amz-copy-source-range: bytes=0-1"),

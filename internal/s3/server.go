@@ -75,8 +75,10 @@ type Server struct {
 	documentBytes                 limit
 	// connections counts those that are marked as authenticated.
 	connections limit
-	metrics     *metrics
-	calls       sync.Pool
+	// corsReadCount counts against maxCORSReads.
+	corsReadCount atomic.Int32
+	metrics       *metrics
+	calls         sync.Pool
 	// lastRequestID starts at a random value, so that IDs differ between nodes and restarts.
 	lastRequestID atomic.Uint64
 	// errorLogLimiter keeps an outage from writing one log line per request.

@@ -2,11 +2,14 @@ package s3
 
 import (
 	"encoding/xml"
+	"fmt"
 	"net/http"
 
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/sigv4"
 )
+
+const taggingRoot = "Tagging"
 
 func init() {
 	registerFeature(feature{
@@ -39,35 +42,61 @@ func (c *call) getObjectTagging() error {
 		return err
 	}
 	c.addVersionHeader(versionIDHeader, output.VersionID)
-	const root = "Tagging"
-	result := c.startResult(root).open("TagSet")
-	for name, value := range output.Tags.All() {
-		result = result.open("Tag").text("Key", toXMLText(string(name))).text("Value", toXMLText(string(value))).close("Tag")
-	}
-	return c.respondResult(root, result.close("TagSet"))
+	return c.respondResult(taggingRoot, c.startResult(taggingRoot).tags("TagSet", output.Tags))
 }
 
-func (c *call) putObjectTagging() error {
+func (d document) tags(listName string, tags object.Pairs) document {
+	d = d.open(listName)
+	for name, value := range tags.All() {
+		d = d.open("Tag").text("Key", toXMLText(string(name))).text("Value", toXMLText(string(value))).close("Tag")
+	}
+	return d.close(listName)
+}
+
+// tagListElement is a list of Tag elements that occurs at most once.
+type tagListElement struct {
+	tags      object.Pairs
+	isPresent bool
+}
+
+func (e *tagListElement) UnmarshalXML(decoder *xml.Decoder, start xml.StartElement) error {
+	if e.isPresent {
+		return fmt.Errorf("repeated element <%s>", start.Name.Local)
+	}
+	var content struct {
+		knownContentOnly
+		Tags []struct {
+			knownContentOnly
+			Key, Value leafElement[string]
+		} `xml:"Tag"`
+	}
+	err := decoder.DecodeElement(&content, &start)
+	for _, tag := range content.Tags {
+		e.tags = object.AppendPair(e.tags, tag.Key.value, tag.Value.value)
+	}
+	e.isPresent = true
+	return err
+}
+
+func (c *call) readTagging() (object.Pairs, error) {
 	var request struct {
 		knownContentOnly
 		XMLName xml.Name `xml:"Tagging"`
-		TagSets []struct {
-			knownContentOnly
-			Tags []struct {
-				knownContentOnly
-				Key, Value leafElement[string]
-			} `xml:"Tag"`
-		} `xml:"TagSet"`
+		TagSet  tagListElement
 	}
 	if err := c.decodeDocument(maxSmallDocumentSize, maxSmallDocumentEntries, &request); err != nil {
+		return nil, err
+	}
+	if !request.TagSet.isPresent {
+		return nil, newError("MalformedXML", "The request has no TagSet element.")
+	}
+	return request.TagSet.tags, nil
+}
+
+func (c *call) putObjectTagging() error {
+	tags, err := c.readTagging()
+	if err != nil {
 		return err
-	}
-	if len(request.TagSets) != 1 {
-		return newError("MalformedXML", "The request has %d TagSet elements; expected 1.", len(request.TagSets))
-	}
-	var tags object.Pairs
-	for _, tag := range request.TagSets[0].Tags {
-		tags = object.AppendPair(tags, tag.Key.value, tag.Value.value)
 	}
 	return c.setObjectTags(tags, http.StatusOK)
 }

@@ -3,6 +3,7 @@ package s3
 import (
 	"encoding/xml"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,4 +21,14 @@ func TestStoredTagWithACharacterThatXMLForbidsIsReadable(t *testing.T) {
 	}
 	require.NoError(t, xml.Unmarshal([]byte(response.body), &result))
 	require.Equal(t, []tag{{"a?", "b??"}, {"owner", "\t\r\n<é"}}, result.Tags)
+}
+
+func TestCreatingATaggedBucketNeedsTagResource(t *testing.T) {
+	server := startServer(t, Config{Objects: &recordingStore{}})
+	request := testRequest{line: "PUT /lake", body: "<CreateBucketConfiguration><Tags><Tag><Key>a</Key><Value>b</Value></Tag></Tags></CreateBucketConfiguration>"}
+	for actions, expected := range map[string]string{"CreateBucket": "AccessDenied", "CreateBucket TagResource": ""} {
+		require.Equal(t, expected, server.send(request.withSession(server.createSession(time.Hour, formatStatement("Allow", actions, "lake", "")))).code)
+	}
+	request.key = server.createKey("read-put:lake")
+	require.Empty(t, server.send(request).code)
 }

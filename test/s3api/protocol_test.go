@@ -48,6 +48,10 @@ func TestProtocol(t *testing.T) {
 		"responses name their versions":             checkVersionHeaders,
 		"a restore returns a prefix to a time":      checkRestore,
 		"storage classes are stored and returned":   checkStorageClasses,
+		"bucket tags are stored":                    checkBucketTags,
+		"a public access block is enforced":         checkPublicAccessBlock,
+		"only private ACLs are accepted":            checkOwnershipAndACLs,
+		"CORS follows the current rules":            checkCORS,
 		"errors have the fields of S3":              checkErrorFields,
 		"signature errors have the fields of S3":    checkSignatureErrorFields,
 	} {

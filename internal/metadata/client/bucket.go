@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -110,10 +111,20 @@ func isBeingClosed(bucket *metadata.Bucket) bool { return bucket.Generation%2 ==
 // CreateBucket returns ErrBucketExists if the name is taken. Like every *Bucket that the client
 // returns, the result must not be modified.
 func (c *Client) CreateBucket(ctx context.Context, name string) (*metadata.Bucket, error) {
-	return c.createBucket(ctx, name, rand.Uint64())
+	return c.CreateConfiguredBucket(ctx, name, nil)
 }
 
-func (c *Client) createBucket(ctx context.Context, name string, id uint64) (*metadata.Bucket, error) {
+// CreateConfiguredBucket is CreateBucket with a configuration, which has the requirements of UpdateBucketConfiguration unless it is empty.
+func (c *Client) CreateConfiguredBucket(ctx context.Context, name string, configuration []byte) (*metadata.Bucket, error) {
+	if len(configuration) > 0 {
+		if err := cmp.Or(c.checkConfigurationSupport(name), checkConfigurationSize(configuration)); err != nil {
+			return nil, err
+		}
+	}
+	return c.createBucket(ctx, name, rand.Uint64(), configuration)
+}
+
+func (c *Client) createBucket(ctx context.Context, name string, id uint64, configuration []byte) (*metadata.Bucket, error) {
 	for {
 		row, err := c.Read(ctx, &metadata.ReadRequest{Query: metadata.Query_QUERY_ROW, Table: uint32(metadata.MainTable), Key: keys.EncodeBucket(name)})
 		if err != nil {
@@ -126,7 +137,7 @@ func (c *Client) createBucket(ctx context.Context, name string, id uint64) (*met
 		if delay := time.UnixMilli(row.TimeFloor).Truncate(time.Second).Add(time.Second).Sub(c.clock.Wall()); delay > 0 && delay <= time.Second {
 			clock.Sleep(ctx, delay)
 		}
-		bucket := &metadata.Bucket{Name: strings.Clone(name), Id: id, CreatedTime: c.clock.Wall().UnixMilli(), TimeFloor: row.TimeFloor}
+		bucket := &metadata.Bucket{Name: strings.Clone(name), Id: id, CreatedTime: c.clock.Wall().UnixMilli(), TimeFloor: row.TimeFloor, Configuration: configuration}
 		command := table.NewSwap(keys.EncodeBucket(name), 0, bucket)
 		command.TimeFloor = bucket.TimeFloor
 		rebuildCount := c.rebuilds.getCount()

@@ -20,9 +20,8 @@ import (
 // So from the first use of a configuration, no write under an earlier one is applied (I13). The bucket's requests
 // wait meanwhile, and cancel a change that makes no progress.
 func (c *Client) UpdateBucketConfiguration(ctx context.Context, name string, update func(current []byte) ([]byte, error)) error {
-	if !c.view.Snapshot().Supports(topology.FeatureBucketConfiguration) {
-		return fmt.Errorf("%w: the configuration of bucket %q needs protocol version %d",
-			metadata.ErrUpgradePending, name, topology.FeatureBucketConfiguration.GetVersion())
+	if err := c.checkConfigurationSupport(name); err != nil {
+		return err
 	}
 	for {
 		bucket, version, err := c.readBucketRow(ctx, name)
@@ -34,14 +33,29 @@ func (c *Client) UpdateBucketConfiguration(ctx context.Context, name string, upd
 			// This result also describes the row, which can have a newer policy than the caller has checked.
 			return cmp.Or(authorizeClosure(ctx, bucket), err)
 		}
-		if len(configuration) > metadata.MaxBucketConfigurationSize {
-			return fmt.Errorf("%w: %d bytes, expected at most %d", metadata.ErrConfigurationTooLarge, len(configuration), metadata.MaxBucketConfigurationSize)
+		if err := checkConfigurationSize(configuration); err != nil {
+			return err
 		}
 		// ErrNoSuchBucket can be about an earlier bucket of the name.
 		if err := c.replaceConfiguration(ctx, bucket, version, configuration); !errors.Is(err, metadata.ErrConflict) && !errors.Is(err, metadata.ErrNoSuchBucket) {
 			return err
 		}
 	}
+}
+
+func (c *Client) checkConfigurationSupport(name string) error {
+	if !c.view.Snapshot().Supports(topology.FeatureBucketConfiguration) {
+		return fmt.Errorf("%w: the configuration of bucket %q needs protocol version %d",
+			metadata.ErrUpgradePending, name, topology.FeatureBucketConfiguration.GetVersion())
+	}
+	return nil
+}
+
+func checkConfigurationSize(configuration []byte) error {
+	if len(configuration) > metadata.MaxBucketConfigurationSize {
+		return fmt.Errorf("%w: %d bytes, expected at most %d", metadata.ErrConfigurationTooLarge, len(configuration), metadata.MaxBucketConfigurationSize)
+	}
+	return nil
 }
 
 func (c *Client) replaceConfiguration(ctx context.Context, bucket *metadata.Bucket, version uint64, configuration []byte) error {

@@ -17,7 +17,7 @@ const MaxBatchesInFlight = maxBatchesInFlight
 
 // CreateBucketWithID lets a test place shard boundaries inside a bucket.
 func (c *Client) CreateBucketWithID(ctx context.Context, name string, id uint64) (*metadata.Bucket, error) {
-	return c.createBucket(ctx, name, id)
+	return c.createBucket(ctx, name, id, nil)
 }
 
 // StartBucketDeletion does all of DeleteBucket but its last step, as a gateway that dies would.

@@ -4,7 +4,6 @@ package main
 
 import (
 	"bytes"
-	"crypto/rand"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -34,30 +33,29 @@ type node struct {
 	name, zone       string
 	isGateway        bool
 	replacementCount int
+	audit            auditTrail
 	openStepCount    atomic.Int64
 	process          atomic.Pointer[process]
 }
 
 type accessKey struct {
-	ID     string `json:"access_key"`
-	Secret string `json:"secret_key"`
+	ID           string `json:"access_key"`
+	Secret       string `json:"secret_key"`
+	sessionToken string
 }
 
 type clusterStatus struct {
-	Healthy  bool
-	Problems []string
-	Shards   []struct {
+	Healthy     bool
+	Problems    []string
+	MasterKeyID string `json:"master_key_id"`
+	Shards      []struct {
 		ID     uint64
 		Leader string
 		Voters []string
 	}
 }
 
-var (
-	nodes, storageNodes []*node
-	token               = rand.Text() + rand.Text()
-	defaultKey          accessKey
-)
+var nodes, storageNodes []*node
 
 func (n *node) String() string { return n.name }
 func (n *node) getAddress(offset int) string {
@@ -66,13 +64,31 @@ func (n *node) getAddress(offset int) string {
 func (n *node) getPath(parts ...string) string {
 	return filepath.Join(*runDirectory, "disks", fmt.Sprint(n.index), filepath.Join(parts...))
 }
-func (n *node) sendSignal(signal os.Signal) { _ = n.process.Load().command.Process.Signal(signal) }
-func chooseNode() *node                     { return nodes[mathrand.IntN(len(nodes))] }
+func (n *node) hasTLS() bool              { return n.index%4 == 1 }
+func chooseNode() *node                   { return chooseFrom(nodes) }
+func chooseFrom(candidates []*node) *node { return candidates[mathrand.IntN(len(candidates))] }
+
+func (n *node) getS3URL() string {
+	return map[bool]string{false: "http://", true: "https://"}[n.hasTLS()] + n.getAddress(s3PortOffset)
+}
+
+func (n *node) sendSignal(signal os.Signal) {
+	_ = n.process.Load().command.Process.Signal(signal)
+	if signal == syscall.SIGKILL || signal == syscall.SIGSTOP {
+		n.audit.addInterrupt()
+	}
+}
 
 func (n *node) startProcess() {
 	seeds := nodes[0].getAddress(rpcPortOffset) + "," + nodes[1].getAddress(rpcPortOffset) + "," + nodes[2].getAddress(rpcPortOffset)
 	arguments := []string{"server", "--name", n.name, "--zone", n.zone, "--join", seeds, "--fault-injection", "--cache-size", "64MiB",
-		"--listen", n.getAddress(rpcPortOffset), "--s3-listen", n.getAddress(s3PortOffset), "--admin-listen", n.getAddress(adminPortOffset)}
+		"--listen", n.getAddress(rpcPortOffset), "--s3-listen", n.getAddress(s3PortOffset), "--admin-listen", n.getAddress(adminPortOffset),
+		"--web-identity-roles", filepath.Join(*runDirectory, "roles.yaml"),
+		"--audit-log", n.getAuditPath(), "--master-key-file", filepath.Join(*runDirectory, "master.key"), fmt.Sprintf("--drain-delay=%ds", drainDelaySeconds),
+		fmt.Sprintf("--lifecycle-day=%ds", lifecycleDaySeconds), fmt.Sprintf("--encode-after=%ds", encodeAfterSeconds)}
+	if n.hasTLS() {
+		arguments = append(arguments, "--tls-cert", filepath.Join(*runDirectory, "tls.crt"), "--tls-key", filepath.Join(*runDirectory, "tls.key"))
+	}
 	if !n.isGateway {
 		arguments = append(arguments, "--disk", n.getPath("disk0"), "--disk", n.getPath("disk1"))
 		if n.index%2 == 0 { // The other nodes keep the journal on disk0.
@@ -89,19 +105,17 @@ func (n *node) startProcess() {
 	defer log.Close()
 	started := &process{command: exec.Command(*binaryPath, append(arguments, strings.Fields(*serverFlags)...)...), exited: make(chan struct{})}
 	started.command.Stdout, started.command.Stderr = log, log
-	started.command.Env = append(os.Environ(), "GOMAXPROCS=3", "TYTO_DRAIN_DELAY=0s", "TYTO_TOKEN="+token, "AWS_EC2_METADATA_DISABLED=true")
+	started.command.Env = append(os.Environ(), "GOMAXPROCS=3", "TYTO_TOKEN="+token, "AWS_EC2_METADATA_DISABLED=true")
 	started.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	requireSuccess(started.command.Start())
 	n.process.Store(started)
 	name := n.name
 	go func() {
 		err := started.command.Wait()
-		if !started.isExitExpected.Load() {
-			reportViolation("process exit", "%s at %.1f: %v", name, getTime(), err)
-		}
+		promiseProcess.verify(started.isExitExpected.Load(), "%s exited at %.1f: %v", name, getTime(), err)
 		// The documented memory bound for a cache of 64 MiB and 1,000 connections, in KiB.
 		if peak := started.command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss; peak > (80+512+125+880)<<10 && peak > getOwnPeakMemory() {
-			reportViolation("memory", "%s reached %d MiB", name, peak>>10)
+			promiseProcess.reportViolation("%s reached %d MiB", name, peak>>10)
 		}
 		close(started.exited)
 	}()
@@ -132,8 +146,8 @@ func (n *node) stopProcess(signal os.Signal) {
 	n.sendSignal(signal)
 	select {
 	case <-running.exited:
-	case <-time.After(20 * time.Second):
-		reportViolation("shutdown", "%s runs 20 s after %v at %.1f", n, signal, getTime())
+	case <-time.After((20 + drainDelaySeconds) * time.Second):
+		promiseProcess.reportViolation("%s runs 20 s after its drain delay and %v at %.1f", n, signal, getTime())
 		n.sendSignal(syscall.SIGQUIT)
 		<-running.exited
 	}
@@ -179,6 +193,8 @@ func getStatus() (status clusterStatus) {
 }
 
 func startCluster() {
+	writeSecretFiles()
+	startIssuer()
 	for index := range *nodeCount + *gatewayCount {
 		added := &node{index: index, zone: "abc"[index%3 : index%3+1], isGateway: index >= *nodeCount}
 		added.name = fmt.Sprint(added.zone, index/3+1)
@@ -188,13 +204,12 @@ func startCluster() {
 	for _, n := range nodes {
 		n.startProcess()
 	}
-	if !waitUntil(120, func() bool { return getStatus().Healthy }) {
+	if !waitUntil(120, func() bool { status := getStatus(); return status.Healthy && status.MasterKeyID != "" }) {
 		requireSuccess(fmt.Errorf("the new cluster is not healthy: %v", getStatus().Problems))
 	}
 	requireSuccess(nodes[0].callAdmin("POST", "/v1/keys", map[string]string{"name": "checker"}, &defaultKey, 30))
-	if !waitUntil(30, func() bool { return sendRequest(nodes[0], request{method: "PUT", path: "/lake"}).status == 200 }) || !waitUntil(30, areAllServing) {
-		requireSuccess(errors.New("the new cluster does not serve the bucket lake"))
-	}
+	requireSuccess(nodes[0].callAdmin("POST", "/v1/keys", map[string]any{"name": "role", "access_key": roleKey.ID, "secret_key": roleKey.Secret, "grants": []string{"read:lake"}}, nil, 30))
+	createBucket("/lake", areAllServing)
 }
 
 func removeCluster() {

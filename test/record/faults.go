@@ -4,7 +4,6 @@ package main
 
 import (
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -23,6 +22,10 @@ type episode struct {
 	Affected []int
 	// MayFail is true if clients of any node may see errors.
 	MayFail bool
+	// MayLackFragments is true if more than a zone and two disks are down or damaged, so that encoded data may be unreadable.
+	MayLackFragments bool
+	// ClockOffset is the step of a zone's wall clocks, in seconds.
+	ClockOffset float64
 	// No majority is reachable from OutageStart to OutageEnd.
 	OutageStart, OutageEnd float64
 	Steps                  []string
@@ -34,6 +37,8 @@ var (
 	random             *rand.Rand
 	// damagedZone is the only zone that may lose data until the status is healthy again.
 	damagedZone string
+	// damagedNodes has the indexes of the nodes of damagedZone that may lack data.
+	damagedNodes []int
 )
 
 func selectNodes(candidates []*node, isSelected func(*node) bool) []*node {
@@ -123,6 +128,11 @@ func (e *episode) startFault(action string, targets []*node) (endFault func()) {
 			e.Affected = append(e.Affected, n.index)
 		}
 	}
+	if slices.Contains([]string{"fail-disk", "empty-disk", "corrupt-disk", "wipe", "delete-files", "roll-back"}, action) {
+		for _, n := range targets {
+			damagedNodes = append(damagedNodes, n.index)
+		}
+	}
 	healNodes := func() { sendFault(targets, map[string]any{"action": "heal"}) }
 	restartNodes := func() { stopNodes(targets, syscall.SIGKILL); startNodes(targets) }
 	switch action {
@@ -132,6 +142,9 @@ func (e *episode) startFault(action string, targets []*node) (endFault func()) {
 	case "terminate":
 		stopNodes(targets, syscall.SIGTERM)
 		return restartNodes
+	case "drain":
+		drainNode(targets[0])
+		return restartNodes
 	case "pause":
 		signalNodes(targets, syscall.SIGSTOP)
 		return func() { signalNodes(targets, syscall.SIGCONT) }
@@ -140,7 +153,8 @@ func (e *episode) startFault(action string, targets []*node) (endFault func()) {
 		signalNodes(targets, syscall.SIGSTOP)
 		return func() { signalNodes(targets, syscall.SIGCONT); healNodes() }
 	case "step-clock":
-		sendFault(targets, map[string]any{"action": action, "offset_seconds": random.IntN(1200) - 600})
+		e.ClockOffset = float64(random.IntN(1200) - 600)
+		sendFault(targets, map[string]any{"action": action, "offset_seconds": e.ClockOffset})
 	case "isolate":
 		sendFault(targets, map[string]any{"action": action})
 	case "slow-zone-links":
@@ -169,7 +183,8 @@ func (e *episode) startFault(action string, targets []*node) (endFault func()) {
 	case "delete-files":
 		for _, n := range targets {
 			paths, _ := filepath.Glob(n.getPath("disk1", "extents", "????????????????"))
-			for _, path := range paths {
+			fragments, _ := filepath.Glob(n.getPath("disk1", "fragments", "*", "*"))
+			for _, path := range append(paths, fragments...) {
 				if info, err := os.Stat(path); err == nil && random.IntN(2) == 0 {
 					_ = os.Truncate(path, info.Size()/2)
 				} else {
@@ -208,190 +223,4 @@ func (e *episode) runFault(action string, targets []*node) {
 func chooseAction(actions string) string {
 	fields := strings.Fields(actions)
 	return fields[random.IntN(len(fields))]
-}
-
-var faultKinds = map[string]struct {
-	weight int
-	run    func(*episode)
-}{
-	"node": {8, func(e *episode) { e.runFault(chooseAction("kill terminate pause isolate stop-clock"), chooseVictim()) }},
-	"zone": {5, func(e *episode) {
-		e.runFault(chooseAction("kill pause isolate stop-clock"), listZoneNodes(chooseZone()))
-	}},
-	"clock": {1, func(e *episode) { e.runFault("step-clock", listZoneNodes(chooseZone())) }},
-	"slow-disk": {2, func(e *episode) {
-		e.runFault(chooseAction("slow-disk slow-disk fill-disk"), chooseOne(storageNodes))
-	}},
-	"slow-links": {2, func(e *episode) { e.runFault("slow-zone-links", chooseVictim()) }},
-	"disk-loss": {4, func(e *episode) {
-		e.runFault(chooseAction("fail-disk empty-disk corrupt-disk wipe delete-files roll-back"), chooseOne(listStorageNodes(listZoneNodes(chooseDamageZone()))))
-	}},
-	"zone-loss": {2, func(e *episode) {
-		e.runFault(chooseAction("wipe roll-back corrupt-disk"), listStorageNodes(listZoneNodes(chooseDamageZone())))
-	}},
-	"zone-and-disk": {2, func(e *episode) {
-		other := chooseOne(listStorageNodes(listZoneNodes(chooseDamageZone())))
-		endZoneFault := e.startFault(chooseAction("kill pause isolate"), listZoneNodes(chooseOne(listOtherZoneNodes(damagedZone))[0].zone))
-		sleepSeconds(1)
-		endDiskFault := e.startFault("fail-disk", other)
-		holdFault()
-		e.logStep("end")
-		endZoneFault()
-		sleepSeconds(2)
-		endDiskFault()
-	}},
-	"zone-and-restart": {1, func(e *episode) {
-		zone := chooseZone()
-		endFault := e.startFault("kill", listZoneNodes(zone))
-		sleepSeconds(1)
-		e.startFault("kill", chooseOne(listOtherZoneNodes(zone)))()
-		holdFault()
-		e.logStep("end")
-		endFault()
-	}},
-	"zones-in-sequence": {2, func(e *episode) {
-		e.MayFail = true
-		zone := chooseZone()
-		e.runFault(chooseAction("kill pause isolate"), listZoneNodes(zone))
-		sleepSeconds(random.Float64())
-		e.runFault(chooseAction("kill pause isolate"), listZoneNodes(chooseOne(listOtherZoneNodes(zone))[0].zone))
-	}},
-	"partial-partition": {2, func(e *episode) {
-		zones := random.Perm(3)
-		injectedFaultCount++
-		e.logStep("cut between zones %s and %s", nodes[zones[0]].zone, nodes[zones[1]].zone)
-		e.MayFail = true
-		for index := range 2 {
-			sendFault(listZoneNodes(nodes[zones[index]].zone), map[string]any{"action": "slow-zone-links", "delay_milliseconds": 6000, "peers": []string{nodes[zones[1-index]].zone}})
-		}
-		holdFault()
-		e.logStep("end")
-		sendFault(nodes, map[string]any{"action": "heal"})
-		sleepSeconds(4)
-	}},
-	"majority": {2, func(e *episode) {
-		e.MayFail = true
-		endFault := e.startFault(chooseAction("kill pause isolate"), listOtherZoneNodes(chooseZone()))
-		e.OutageStart = getTime()
-		holdFault()
-		e.OutageEnd = getTime()
-		e.logStep("end")
-		endFault()
-	}},
-	"all-nodes": {1, func(e *episode) { e.MayFail = true; e.runFault(chooseAction("kill kill terminate"), nodes) }},
-	"two-stopped-clocks": {1, func(e *episode) {
-		first := chooseVictim()
-		e.runFault("stop-clock", append(first, chooseOne(listOtherZoneNodes(first[0].zone))...))
-	}},
-	"overlapping": {4, func(e *episode) {
-		e.MayFail = true
-		var pending []func()
-		for _, index := range random.Perm(len(nodes))[:5] {
-			pending = append(pending, e.startFault(chooseAction("kill terminate pause isolate slow-zone-links"), nodes[index:index+1]))
-			sleepSeconds(1.5 * random.Float64())
-		}
-		e.logStep("end")
-		for _, endFault := range pending {
-			endFault()
-			sleepSeconds(random.Float64())
-		}
-	}},
-	// This outlasts the minute after which a writer counts as dead and a node's pins are ignored.
-	"long-outage": {1, func(e *episode) {
-		targets := listZoneNodes(chooseZone())
-		if random.IntN(2) == 0 {
-			targets = chooseVictim()
-		}
-		endFault := e.startFault(chooseAction("kill pause isolate stop-clock"), targets)
-		sleepSeconds(75)
-		e.logStep("end")
-		endFault()
-	}},
-	"full-disks": {1, func(e *episode) { e.MayFail = true; e.runFault("fill-disk", storageNodes) }},
-	"scrub": {1, func(e *episode) {
-		go func() { _, _ = nodes[0].runCommand(120, "scrub") }()
-		sleepSeconds(0.5)
-		e.runFault("pause", chooseOne(nodes[1:]))
-	}},
-	"decommission": {1, func(e *episode) {
-		if len(storageNodes) < 12 {
-			return
-		}
-		target := chooseOne(storageNodes[3:])[0]
-		injectedFaultCount++
-		e.Affected = []int{target.index}
-		e.logStep("%s", target)
-		target.process.Load().isExitExpected.Store(true)
-		if _, err := nodes[0].runCommand(150, "decommission", target.name); err != nil {
-			reportViolation("decommission", "%s at %.1f: %v; problems %v", target, e.Start, err, getStatus().Problems)
-			if _, err = nodes[0].runCommand(30, "decommission", "--cancel", target.name); err == nil {
-				return
-			}
-		}
-		target.stopProcess(syscall.SIGKILL)
-		requireSuccess(observedDisks.deleteDisks(target.getPath(), getTime(), true))
-		target.replacementCount++
-		target.name = fmt.Sprint(target.zone, target.index/3+1, "-", target.replacementCount)
-		target.startProcess()
-	}},
-}
-
-func areAllServing() bool {
-	var hasFailed atomic.Bool
-	runConcurrently(nodes, 100, func(n *node) {
-		if sendRequest(n, request{method: "PUT", path: "/lake/probe", body: []byte("probe")}).status != 200 {
-			hasFailed.Store(true)
-		}
-	})
-	return !hasFailed.Load()
-}
-
-func injectFaults() {
-	random = rand.New(rand.NewPCG(*seed, 0))
-	var kinds []string
-	for _, kind := range slices.Sorted(maps.Keys(faultKinds)) {
-		if (*onlyFaults == "" || isListed(*onlyFaults, kind)) && !isListed(*skipFaults, kind) {
-			kinds = append(kinds, slices.Repeat([]string{kind}, faultKinds[kind].weight)...)
-		}
-	}
-	if len(kinds) == 0 {
-		requireSuccess(fmt.Errorf("-only-faults %q selects no fault kind", *onlyFaults))
-	}
-	loadStart, shardIDs := getTime(), map[uint64]bool{}
-	var status clusterStatus
-	for sleepSeconds(5); injectedFaultCount < *faultCount; {
-		sleepSeconds(max(0.5, loadStart+duration.Seconds()*float64(injectedFaultCount)/float64(*faultCount)-getTime()))
-		current := &episode{Kind: kinds[random.IntN(len(kinds))], Start: getTime()}
-		episodes = append(episodes, current)
-		faultKinds[current.Kind].run(current)
-		startNodes(nodes)
-		faultEnd := getTime()
-		// The guarantees allow 30 s, and 2 min after a restart of all nodes.
-		isServing := waitUntil(120, areAllServing)
-		if elapsed := getTime() - faultEnd; !isServing || elapsed > 30 && current.Kind != "all-nodes" {
-			reportViolation("recovery time", "%.0f s after %v; problems %v", elapsed, current.Steps, getStatus().Problems)
-		}
-		if !waitUntil(180, func() bool {
-			status = getStatus()
-			return !slices.ContainsFunc(status.Problems, func(problem string) bool {
-				return strings.Contains(problem, "voters") || strings.Contains(problem, "leader") || strings.Contains(problem, "no status")
-			})
-		}) {
-			reportViolation("voters do not recover", "180 s after %v: %v", current.Steps, status.Problems)
-			current.End, current.MayFail = getTime(), true
-			return
-		}
-		current.End = getTime()
-		// Undetected damage does not change the status, so only a scrub ends the restriction to damagedZone.
-		if status.Healthy && damagedZone != "" && random.IntN(2) == 0 {
-			if _, err := nodes[0].runCommand(30, "scrub", damagedZone); err == nil && getStatus().Healthy {
-				damagedZone = ""
-			}
-		}
-		for _, shard := range status.Shards {
-			shardIDs[shard.ID] = true
-		}
-		logProgress("recovered in %.1f s; %d faults; %d shards, %d seen in all; problems %v", current.End-faultEnd, injectedFaultCount, len(status.Shards), len(shardIDs), status.Problems)
-	}
-	sleepSeconds(loadStart + duration.Seconds() - getTime())
 }

@@ -3,10 +3,7 @@
 package main
 
 import (
-	"bytes"
-	"crypto/md5"
 	"encoding/base64"
-	"encoding/binary"
 	"encoding/xml"
 	"fmt"
 	"math/rand/v2"
@@ -44,16 +41,13 @@ type operation struct {
 	Error    string `json:",omitempty"`
 	IsCut    bool   `json:",omitempty"`
 	IsLarge  bool   `json:",omitempty"`
-}
-
-type content struct {
-	id   int64
-	size int
-	etag string
+	// KeyTime is the time before which the key had no bytes.
+	KeyTime float64 `json:"-"`
 }
 
 type objectKey struct {
 	name, class               string
+	creationTime              float64
 	mutex                     sync.Mutex
 	operations                []*operation
 	openWrites, unknownWrites int
@@ -61,66 +55,24 @@ type objectKey struct {
 }
 
 var (
-	lastID                      atomic.Int64
-	contentsByID, contentsByTag sync.Map
-	keysMutex                   sync.Mutex
-	allKeys                     []*objectKey
-	keysByPrefix                = map[string][]*objectKey{}
-	keysByName                  sync.Map
-	activeKeys                  [32]atomic.Pointer[objectKey]
-	copySource                  *content
-	cleanupQueue                = make(chan *objectKey, 1<<20)
+	lastID       atomic.Int64
+	keysMutex    sync.Mutex
+	allKeys      []*objectKey
+	keysByPrefix = map[string][]*objectKey{}
+	keysByName   sync.Map
+	activeKeys   [32]atomic.Pointer[objectKey]
+	copySource   *content
+	cleanupQueue = make(chan *objectKey, 1<<20)
 )
-
-func generateBody(id int64, size int) []byte {
-	var bodySeed [32]byte
-	binary.LittleEndian.PutUint64(bodySeed[:], uint64(id))
-	body := make([]byte, size)
-	_, _ = rand.NewChaCha8(bodySeed).Read(body)
-	return body
-}
-
-// createContent splits a multipart body after 5 MiB.
-func createContent(size int, isMultipart bool) (created *content, parts [][]byte) {
-	created = &content{id: lastID.Add(1), size: size}
-	body := generateBody(created.id, size)
-	parts, created.etag = [][]byte{body}, fmt.Sprintf(`"%x"`, md5.Sum(body))
-	if isMultipart {
-		parts = slices.Collect(slices.Chunk(body, 5<<20))
-		var digests []byte
-		for _, part := range parts {
-			digest := md5.Sum(part)
-			digests = append(digests, digest[:]...)
-		}
-		created.etag = fmt.Sprintf(`"%x-%d"`, md5.Sum(digests), len(parts))
-	}
-	contentsByID.Store(created.id, created)
-	contentsByTag.Store(created.etag, created)
-	return created, parts
-}
-
-func getContent(id int64) *content {
-	found, _ := contentsByID.Load(id)
-	return found.(*content)
-}
-
-func findContent(key, etag string) *content {
-	found, isFound := contentsByTag.Load(etag)
-	if !isFound {
-		reportViolation("unknown ETag", "%s has %s at %.1f", key, etag, getTime())
-		return &content{id: -1}
-	}
-	return found.(*content)
-}
 
 // createKey puts each 20 s of new keys under a new prefix, so that shards split and later merge.
 func createKey(class string) *objectKey {
 	directory := "shared"
-	if class == "single" {
-		directory = class
+	if class == "single" || class == "archive" {
+		directory = "single"
 	}
 	prefix := fmt.Sprintf("%s/%04d/", directory, int(getTime()/20))
-	key := &objectKey{name: fmt.Sprintf("%s%04x-%s-%d", prefix, rand.IntN(1<<16), class, lastID.Add(1)), class: class}
+	key := &objectKey{name: fmt.Sprintf("%s%04x-%s-%d", prefix, rand.IntN(1<<16), class, lastID.Add(1)), class: class, creationTime: getTime()}
 	keysByName.Store(key.name, key)
 	keysMutex.Lock()
 	defer keysMutex.Unlock()
@@ -130,9 +82,18 @@ func createKey(class string) *objectKey {
 
 func isUnknown(status int) bool { return status == statusBroken || status >= 500 && status != 501 }
 
+func (o *operation) setAnswer(key string, target *node, answer response) {
+	o.Key, o.Node, o.Status, o.Start, o.End = key, target.index, answer.status, answer.start, answer.end
+	o.Error, o.IsCut = answer.errorText, answer.isBodyCut
+}
+
+func (k *objectKey) isLarge() bool {
+	return k.class == "large" || k.class == "layout" || k.class == "archive"
+}
+
 func (k *objectKey) recordOperation(entry *operation, target *node, answer response) {
-	entry.Key, entry.Node, entry.Status, entry.Start, entry.End = k.name, target.index, answer.status, answer.start, answer.end
-	entry.Error, entry.IsCut = answer.errorText, answer.isBodyCut
+	entry.setAnswer(k.name, target, answer)
+	entry.KeyTime = k.creationTime
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.operations = append(k.operations, entry)
@@ -149,14 +110,14 @@ func (k *objectKey) getLastRead() operation {
 
 func chooseSize(class string) int {
 	switch draw := rand.IntN(1000); {
-	case class == "large" && draw < 100:
+	case class == "large" && draw < 100, class == "archive" && draw < 20:
 		return 5<<20 + rand.IntN(3<<20)
-	case class == "large":
+	case class == "large", class == "archive":
 		return 200<<10 + rand.IntN(1<<20)
 	case draw < 20:
 		return 60<<10 + rand.IntN(300<<10)
 	default:
-		return 16 + rand.IntN(4<<10)
+		return 32 + rand.IntN(4<<10)
 	}
 }
 
@@ -171,7 +132,7 @@ func (k *objectKey) writeObject(target *node, kind string) {
 		return
 	}
 	id, path := lastID.Add(1), "/lake/"+k.name
-	entry := &operation{Kind: kind, Input: version{Metadata: id, Tag: id}, IsLarge: k.class == "large" || k.class == "layout"}
+	entry := &operation{Kind: kind, Input: version{Metadata: id, Tag: id}, IsLarge: k.isLarge()}
 	attributes := map[string]string{"x-amz-meta-id": fmt.Sprint(id), "x-amz-tagging": fmt.Sprint("id=", id)}
 	input := request{method: "PUT", path: path, headers: attributes}
 	var parts [][]byte
@@ -179,6 +140,7 @@ func (k *objectKey) writeObject(target *node, kind string) {
 		var created *content
 		created, parts = createContent(chooseSize(k.class), kind == "multipart")
 		entry.Input.Content, input.body = created.id, parts[0]
+		created.requestEncryption(attributes)
 	}
 	var answer response
 	switch kind {
@@ -202,7 +164,7 @@ func (k *objectKey) writeObject(target *node, kind string) {
 	case "invalid-put-header":
 		attributes["x-amz-unknown-feature"] = "1"
 	case "invalid-put-signature":
-		input.key = &accessKey{defaultKey.ID, "wrong"}
+		input.key = &accessKey{ID: defaultKey.ID, Secret: "wrong"}
 	case "invalid-put-truncated":
 		input.isTruncated = true
 	case "multipart":
@@ -239,7 +201,7 @@ func (k *objectKey) writeObject(target *node, kind string) {
 		sendRequest(target, request{method: "DELETE", path: path, query: input.query})
 	}
 	if kind == "put" && answer.status == 200 && answer.headers.Get("ETag") != getContent(entry.Input.Content).etag {
-		reportViolation("ETag of a PUT", "%s: %s", k.name, answer.headers.Get("ETag"))
+		promiseBytes.reportViolation("the PUT of %s returned the ETag %s", k.name, answer.headers.Get("ETag"))
 	}
 	k.recordOperation(entry, target, answer)
 	k.mutex.Lock()
@@ -249,13 +211,6 @@ func (k *objectKey) writeObject(target *node, kind string) {
 	} else {
 		k.openWrites--
 	}
-}
-
-func createDeleteRequest(path, objects string) request {
-	body := []byte("<Delete>" + objects + "</Delete>")
-	digest := md5.Sum(body)
-	return request{method: "POST", path: path, query: url.Values{"delete": {""}}, body: body,
-		headers: map[string]string{"content-md5": base64.StdEncoding.EncodeToString(digest[:])}}
 }
 
 // uploadParts returns the completion request, and the response of a step that failed.
@@ -281,7 +236,7 @@ func uploadParts(target *node, path string, attributes map[string]string, parts 
 }
 
 func (k *objectKey) readObject(target *node, kind string) *operation {
-	entry, seen := &operation{Kind: kind, IsLarge: k.class == "large" || k.class == "layout"}, k.getLastRead()
+	entry, seen := &operation{Kind: kind, IsLarge: k.isLarge()}, k.getLastRead()
 	input := request{method: "GET", path: "/lake/" + k.name, headers: map[string]string{}}
 	if seen.Result.Content <= 0 && strings.HasPrefix(kind, "get-if") || isListed(*skipRequests, kind) {
 		entry.Kind = "get"
@@ -322,209 +277,10 @@ func (k *objectKey) readObject(target *node, kind string) *operation {
 		entry.Result.Metadata = max(entry.Result.Metadata, 1)
 		modified, _ := http.ParseTime(answer.headers.Get("Last-Modified"))
 		entry.Modified = modified.Unix()
-		if input.method == "GET" && found.id > 0 {
-			expected := generateBody(found.id, min(found.size, last+1))[min(first, found.size):]
-			if !bytes.HasPrefix(expected, answer.body) || !answer.isBodyCut && len(expected) != len(answer.body) {
-				reportViolation("wrong bytes", "%s on %s at %.1f: %d bytes, expected %d", k.name, target, answer.start, len(answer.body), len(expected))
-			}
+		if input.method == "GET" {
+			found.verifyAnswer(answer, first, last)
 		}
 	}
 	k.recordOperation(entry, target, answer)
 	return entry
-}
-
-// listObjects records one page as a read of at most sampleSize of the candidates that it covers.
-// It returns the start of the next page, and whether the request succeeded.
-func listObjects(target *node, prefix, startAfter string, maxKeys int, candidates []*objectKey, sampleSize int) (next string, isSuccess bool) {
-	answer := sendRequest(target, request{method: "GET", path: "/lake",
-		query: url.Values{"list-type": {"2"}, "prefix": {prefix}, "start-after": {startAfter}, "max-keys": {fmt.Sprint(maxKeys)}}})
-	var page struct {
-		IsTruncated bool
-		Contents    []struct {
-			Key, ETag    string
-			Size         int
-			LastModified time.Time
-		}
-	}
-	if answer.status != 200 || answer.isBodyCut {
-		if len(candidates) > 0 && answer.status != 200 {
-			candidates[0].recordOperation(&operation{Kind: "list"}, target, answer)
-		}
-		return "", false
-	}
-	if err := xml.Unmarshal(answer.body, &page); err != nil || len(page.Contents) > maxKeys || page.IsTruncated && len(page.Contents) == 0 {
-		reportViolation("listing", "%d entries, max-keys %d, truncated %v: %v", len(page.Contents), maxKeys, page.IsTruncated, err)
-	}
-	entries, previous := map[string]*operation{}, startAfter
-	for _, item := range page.Contents {
-		found := findContent(item.Key, item.ETag)
-		if _, isKnown := keysByName.Load(item.Key); !isKnown || item.Key <= previous || !strings.HasPrefix(item.Key, prefix) || item.Size != found.size {
-			reportViolation("listing", "entry %+v after %q under %q", item, previous, prefix)
-		}
-		previous, entries[item.Key] = item.Key, &operation{Kind: "list", Result: version{Content: found.id}, Modified: item.LastModified.Unix()}
-	}
-	for _, index := range rand.Perm(len(candidates)) {
-		if key := candidates[index]; sampleSize > 0 && strings.HasPrefix(key.name, prefix) && key.name > startAfter && (!page.IsTruncated || key.name <= previous) {
-			if entries[key.name] == nil {
-				entries[key.name] = &operation{Kind: "list"}
-			}
-			key.recordOperation(entries[key.name], target, answer)
-			sampleSize--
-		}
-	}
-	if page.IsTruncated {
-		return previous, true
-	}
-	return "", true
-}
-
-// getActiveKey replaces a key whose history is at its limit.
-func getActiveKey(index int) *objectKey {
-	key := activeKeys[index].Load()
-	key.mutex.Lock()
-	isExhausted := key.unknownWrites >= maxUnknownWrites || len(key.operations) > maxOperationsPerKey
-	key.mutex.Unlock()
-	if isExhausted && activeKeys[index].CompareAndSwap(key, createKey(key.class)) && rand.IntN(4) > 0 {
-		cleanupQueue <- key
-	}
-	return activeKeys[index].Load()
-}
-
-func chooseKind(kinds string) string {
-	fields := strings.Fields(kinds)
-	return fields[rand.IntN(len(fields))]
-}
-
-func runClient() {
-	var steps sync.WaitGroup
-	defer steps.Wait()
-	target := chooseNode()
-	for ; !isStopping.Load(); sleepSeconds(0.012) {
-		// For 8 s in every 30 s only a few requests are sent, so that shards merge and then split again.
-		for int(getTime())%30 >= 22 && rand.IntN(300) > 0 {
-			sleepSeconds(0.1)
-		}
-		if rand.IntN(8) == 0 {
-			target = chooseNode()
-		}
-		// A client does not wait long for a step, so a paused node does not stop the load on the others.
-		stepTarget, done := target, make(chan struct{})
-		if stepTarget.openStepCount.Load() >= maxOpenStepsPerNode {
-			target = chooseNode()
-			continue
-		}
-		stepTarget.openStepCount.Add(1)
-		steps.Go(func() { runClientStep(stepTarget); stepTarget.openStepCount.Add(-1); close(done) })
-		select {
-		case <-done:
-		case <-time.After(300 * time.Millisecond):
-		}
-	}
-}
-
-func runClientStep(target *node) {
-	key := getActiveKey(rand.IntN(len(activeKeys)))
-	// A cached key is written about once in two seconds, which lets gateways lease it.
-	writeShare := map[string]float64{"hot": 0.35, "copied": 0.35, "cached": 0.006, "large": 0.004}[key.class]
-	switch draw := rand.Float64(); {
-	case rand.IntN(12) == 0:
-		runSingleKeyStep(target)
-	case draw < writeShare && key.class == "copied":
-		// A checksum copy changes a multipart ETag, which the model does not represent.
-		key.writeObject(target, chooseKind("put put put put delete put-tags self-copy self-copy-checksum"))
-	case draw < writeShare && rand.IntN(30) == 0:
-		key.writeObject(target, "invalid-put-"+chooseKind("digest checksum header signature truncated"))
-	case draw < writeShare:
-		key.writeObject(target, chooseKind("put put put put put put multipart copy delete delete-objects put-tags self-copy"))
-	case key.class == "large" && draw < 0.9:
-		key.readObject(target, "head")
-	case draw > 0.97:
-		var candidates []*objectKey
-		for index := range activeKeys {
-			candidates = append(candidates, activeKeys[index].Load())
-		}
-		listObjects(target, "shared/", key.name[:len("shared/0000/")+rand.IntN(2)], 1+rand.IntN(200), candidates, 8)
-	default:
-		key.readObject(target, chooseKind("get get get get get head get-range get-tags get-if-match get-if-none-match get-if-modified-since"))
-	}
-}
-
-// runSingleKeyStep writes keys once, deletes most of them later to cause compaction, and reads keys of any age.
-func runSingleKeyStep(target *node) {
-	keysMutex.Lock()
-	old := allKeys[rand.IntN(len(allKeys))]
-	prefix := old.name[:len("single/0000/")]
-	candidates := keysByPrefix[prefix]
-	keysMutex.Unlock()
-	switch draw := rand.IntN(20); {
-	case draw < 4:
-		key := createKey("single")
-		if key.writeObject(target, chooseKind("put put put multipart")); rand.IntN(3) > 0 {
-			cleanupQueue <- key
-		}
-	case draw < 9 && len(cleanupQueue) > 500:
-		select {
-		case key := <-cleanupQueue:
-			key.writeObject(target, "delete")
-		default:
-		}
-	case draw == 9:
-		listObjects(target, prefix, old.name[:len(prefix)+1], 1+rand.IntN(100), candidates, 10)
-	default:
-		old.readObject(target, "get")
-	}
-}
-
-// runSlowDownloads deletes an object while a client has stalled in its download. The object has enough parts
-// for the layout table. Each part is uploaded three times, so compaction moves the live bytes.
-func runSlowDownloads() {
-	for ; !isStopping.Load(); sleepSeconds(1) {
-		key, id, target := createKey("layout"), lastID.Add(1), chooseNode()
-		created, parts := createContent(42<<20, true)
-		completion, failure := uploadParts(target, "/lake/"+key.name, map[string]string{"x-amz-meta-id": fmt.Sprint(id)}, parts, 3)
-		if failure.status != 0 {
-			key.recordOperation(&operation{Kind: "upload-part", IsLarge: true}, target, failure)
-			if completion.query != nil {
-				sendRequest(chooseNode(), request{method: "DELETE", path: completion.path, query: completion.query})
-			}
-			sleepSeconds(10)
-			continue
-		}
-		sleepSeconds(40 * rand.Float64())
-		key.recordOperation(&operation{Kind: "multipart", IsLarge: true, Input: version{created.id, id, 1}}, target, sendRequest(target, completion))
-		for range rand.IntN(30) {
-			key.readObject(chooseNode(), "get-range")
-			sleepSeconds(1)
-		}
-		deleted := make(chan struct{})
-		go func() { sleepSeconds(1); key.writeObject(chooseNode(), "delete"); close(deleted) }()
-		key.readObject(chooseNode(), "get-slow")
-		<-deleted
-	}
-}
-
-func startLoad(clients *sync.WaitGroup) {
-	var parts [][]byte
-	copySource, parts = createContent(9000, false)
-	if answer := sendRequest(nodes[0], request{method: "PUT", path: "/lake/source", body: parts[0]}); answer.status != 200 {
-		requireSuccess(fmt.Errorf("PUT of the copy source: status %d", answer.status))
-	}
-	for index := range activeKeys {
-		activeKeys[index].Store(createKey([]string{"hot", "cached", "cached", "copied", "hot", "cached", "cached", "large"}[index%8]))
-	}
-	for range *clientCount {
-		clients.Go(runClient)
-	}
-	if !isListed(*skipRequests, "get-slow") {
-		clients.Go(runSlowDownloads)
-	}
-	for name, scenario := range scenarios {
-		if !isListed(*skipRequests, name) {
-			clients.Go(func() {
-				for ; !isStopping.Load(); sleepSeconds(1) {
-					scenario()
-				}
-			})
-		}
-	}
 }

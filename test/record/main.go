@@ -4,13 +4,10 @@
 package main
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
-	"maps"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -34,12 +31,10 @@ var (
 	skipRequests  = flag.String("skip-requests", "", "comma-separated request kinds to omit")
 	coherenceMode = flag.String("coherence", "default", "default, mixed, or a value of --coherence")
 	keepDisks     = flag.Bool("keep-disks", false, "keep the disks after the run")
-	serverFlags   = flag.String("server-flags", "--shard-split-load 150 --shard-merge-delay 2s --voter-grace-period 8s --repair-grace-period 10s --rebalance-min-age 20s --roster-read-rate 50", "additional flags of tyto server")
+	serverFlags   = flag.String("server-flags", "--shard-split-load 150 --shard-merge-delay 2s --voter-grace-period 8s --repair-grace-period 10s --rebalance-min-age 20s --roster-read-rate 50 --snapshot-window 0", "additional flags of tyto server")
 
-	startTime      = time.Now()
-	isStopping     atomic.Bool
-	violationMutex sync.Mutex
-	violations     = map[string][]string{}
+	startTime  = time.Now()
+	isStopping atomic.Bool
 )
 
 // getTime returns monotonic seconds since the start of the run.
@@ -49,15 +44,6 @@ func sleepSeconds(seconds float64) { time.Sleep(time.Duration(seconds * float64(
 
 func logProgress(format string, arguments ...any) {
 	fmt.Printf("%s %7.1f %s\n", time.Now().Format(time.TimeOnly), getTime(), fmt.Sprintf(format, arguments...))
-}
-
-func reportViolation(category, format string, arguments ...any) {
-	violationMutex.Lock()
-	defer violationMutex.Unlock()
-	violations[category] = append(violations[category], fmt.Sprintf(format, arguments...))
-	if len(violations[category]) <= 2 {
-		logProgress("VIOLATION %s: %.600s", category, fmt.Sprintf(format, arguments...))
-	}
 }
 
 func isListed(list, name string) bool { return slices.Contains(strings.Split(list, ","), name) }
@@ -92,7 +78,7 @@ func requireSuccess(err error) {
 
 func main() {
 	flag.Parse()
-	if *binaryPath == "" || *runDirectory == "" || *nodeCount < 9 || *nodeCount%3 != 0 || *nodeCount+*gatewayCount > 100 {
+	if *binaryPath == "" || *runDirectory == "" || *nodeCount < 9 || *nodeCount%3 != 0 || *nodeCount+*gatewayCount > 99 {
 		flag.Usage()
 		os.Exit(2)
 	}
@@ -102,55 +88,33 @@ func main() {
 	go func() { requireSuccess(fmt.Errorf("received %v", <-signals)) }()
 	logProgress("seed %d", *seed)
 	go monitorMachine()
+	openRecord()
 	startCluster()
+	for _, n := range nodes {
+		go monitorMetrics(n)
+	}
 	startDiskMonitor()
 	var clients sync.WaitGroup
 	startLoad(&clients)
 	injectFaults()
 	isStopping.Store(true)
 	clients.Wait()
-	checkFinalState()
+	plainFileCount := checkFinalState()
+	var checks sync.WaitGroup
+	checks.Go(checkRecord)
+	checkReclamation()
 	removeCluster()
-	checkRecord()
+	checkAuditLogs()
+	checks.Wait()
+	closeRecord()
 	summarizeLogs()
-	var details strings.Builder
-	for _, category := range slices.Sorted(maps.Keys(violations)) {
-		fmt.Printf("FAIL %s: %d, first: %.400s\n", category, len(violations[category]), violations[category][0])
-		for _, text := range violations[category] {
-			fmt.Fprintf(&details, "%s: %s\n", category, text)
-		}
+	featureCounts := observedMetrics.getTotals()
+	featureCounts["files with the marker of unencrypted bodies"] = float64(plainFileCount)
+	for kind := range faultKinds {
+		featureCounts["episodes of "+kind] = float64(countEpisodes(kind))
 	}
-	requireSuccess(os.WriteFile(filepath.Join(*runDirectory, "violations.txt"), []byte(details.String()), 0o600))
-	if len(violations) > 0 {
+	if !printResults(featureCounts, *onlyFaults+*skipFaults+*skipRequests == "" && *coherenceMode == "default") {
 		os.Exit(1)
 	}
 	fmt.Println("PASS")
-}
-
-// stalls has the intervals in which the machine delayed a timer or an fsync of the checker itself.
-var stalls struct {
-	sync.Mutex
-	intervals [][2]float64
-}
-
-func monitorMachine() {
-	file, err := os.Create(filepath.Join(*runDirectory, "fsync-probe"))
-	requireSuccess(err)
-	for {
-		start := getTime()
-		sleepSeconds(0.05)
-		_, err = file.WriteAt([]byte{1}, 0)
-		requireSuccess(cmp.Or(err, file.Sync()))
-		if end := getTime(); end-start > 0.35 {
-			stalls.Lock()
-			stalls.intervals = append(stalls.intervals, [2]float64{start, end})
-			stalls.Unlock()
-		}
-	}
-}
-
-func hasMachineStalled(start, end float64) bool {
-	stalls.Lock()
-	defer stalls.Unlock()
-	return slices.ContainsFunc(stalls.intervals, func(stall [2]float64) bool { return stall[0] < end && stall[1]+2 > start })
 }

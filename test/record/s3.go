@@ -6,7 +6,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/hmac"
+	"crypto/md5"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -35,6 +37,7 @@ type request struct {
 	headers      map[string]string
 	body         []byte
 	key          *accessKey
+	isSTS        bool
 	// isTruncated ends the connection after half of body.
 	isTruncated bool
 	// readDelaySeconds is the time between the response's headers and the first read of its body.
@@ -42,13 +45,23 @@ type request struct {
 }
 
 type response struct {
-	status     int
-	headers    http.Header
-	body       []byte
-	errorText  string
-	isBodyCut  bool
-	start, end float64
+	path, nodeAddress string
+	status            int
+	headers           http.Header
+	body              []byte
+	errorText         string
+	isBodyCut         bool
+	start, end        float64
 }
+
+func (r response) String() string {
+	return fmt.Sprintf("status %d %s for %s on %s from %.3f to %.3f", r.status, r.errorText, r.path, r.nodeAddress, r.start, r.end)
+}
+
+// isDefinite reports whether the server has decided the request.
+func (r response) isDefinite() bool { return r.status > 0 && !isUnknown(r.status) }
+
+func (r response) isSuccess() bool { return r.status >= 200 && r.status < 300 && !r.isBodyCut }
 
 func computeHMAC(key []byte, text string) []byte {
 	mac := hmac.New(sha256.New, key)
@@ -61,15 +74,22 @@ func sendRequest(target *node, input request) (output response) {
 	if input.key != nil {
 		key = *input.key
 	}
-	headers := map[string]string{"host": host, "x-amz-content-sha256": "UNSIGNED-PAYLOAD", "x-amz-date": timestamp}
+	service, payloadHash := "s3", "UNSIGNED-PAYLOAD"
+	if input.isSTS {
+		service, payloadHash = "sts", fmt.Sprintf("%x", sha256.Sum256(input.body))
+	}
+	headers := map[string]string{"host": host, "x-amz-content-sha256": payloadHash, "x-amz-date": timestamp}
+	if key.sessionToken != "" {
+		headers["x-amz-security-token"] = key.sessionToken
+	}
 	maps.Copy(headers, input.headers)
 	names, query := slices.Sorted(maps.Keys(headers)), input.query.Encode()
 	canonical := input.method + "\n" + input.path + "\n" + query + "\n"
 	for _, name := range names {
 		canonical += name + ":" + headers[name] + "\n"
 	}
-	canonical += "\n" + strings.Join(names, ";") + "\nUNSIGNED-PAYLOAD"
-	scope, digest := timestamp[:8]+"/us-east-1/s3/aws4_request", []byte("AWS4"+key.Secret)
+	canonical += "\n" + strings.Join(names, ";") + "\n" + payloadHash
+	scope, digest := timestamp[:8]+"/us-east-1/"+service+"/aws4_request", []byte("AWS4"+key.Secret)
 	for _, text := range append(strings.Split(scope, "/"), fmt.Sprintf("AWS4-HMAC-SHA256\n%s\n%s\n%x", timestamp, scope, sha256.Sum256([]byte(canonical)))) {
 		digest = computeHMAC(digest, text)
 	}
@@ -79,13 +99,13 @@ func sendRequest(target *node, input request) (output response) {
 	if input.isTruncated {
 		body = io.MultiReader(bytes.NewReader(input.body[:len(input.body)/2]), iotest.ErrReader(errors.New("truncated by the client")))
 	}
-	message, _ := http.NewRequestWithContext(ctx, input.method, "http://"+host+input.path+"?"+query, body)
+	message, _ := http.NewRequestWithContext(ctx, input.method, target.getS3URL()+input.path+"?"+query, body)
 	message.ContentLength, message.GetBody = int64(len(input.body)), nil
 	for name, value := range headers {
 		message.Header.Set(name, value)
 	}
 	message.Header.Set("Authorization", "AWS4-HMAC-SHA256 Credential="+key.ID+"/"+scope+", SignedHeaders="+strings.Join(names, ";")+", Signature="+hex.EncodeToString(digest))
-	output.start = getTime()
+	output.path, output.nodeAddress, output.start = input.path, host, getTime()
 	answer, err := transport.RoundTrip(message)
 	output.end = getTime()
 	if err != nil {
@@ -112,7 +132,23 @@ func sendRequest(target *node, input request) (output response) {
 		output.errorText = string(match[1])
 	}
 	if answer.Header.Get("x-amz-request-id") == "" {
-		reportViolation("request ID", "%s %s: status %d", input.method, input.path, output.status)
+		promiseAudit.reportViolation("no request ID: %v", output)
 	}
+	target.audit.addRequest(input, output)
 	return output
+}
+
+// createDocumentRequest sends document to a subresource of path.
+func createDocumentRequest(method, path, subresource, document string) request {
+	digest := md5.Sum([]byte(document))
+	return request{method: method, path: path, query: url.Values{subresource: {""}}, body: []byte(document),
+		headers: map[string]string{"content-md5": base64.StdEncoding.EncodeToString(digest[:])}}
+}
+
+func createDeleteRequest(path, objects string) request {
+	return createDocumentRequest("POST", path, "delete", "<Delete>"+objects+"</Delete>")
+}
+
+func sendSimpleRequest(method, path, body string, headers map[string]string) response {
+	return sendRequest(chooseNode(), request{method: method, path: path, body: []byte(body), headers: headers})
 }

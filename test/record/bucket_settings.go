@@ -1,0 +1,73 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+)
+
+const defaultEncryptionDocument = "<ServerSideEncryptionConfiguration><Rule><ApplyServerSideEncryptionByDefault><SSEAlgorithm>AES256</SSEAlgorithm></ApplyServerSideEncryptionByDefault></Rule></ServerSideEncryptionConfiguration>"
+
+// configurationFormats has a document for each subresource, with a placeholder for a value.
+var configurationFormats = [][2]string{
+	{"lifecycle", "<LifecycleConfiguration><Rule><ID>%s</ID><Status>Enabled</Status><Filter><Prefix>unused/</Prefix></Filter><Expiration><Days>9</Days></Expiration></Rule></LifecycleConfiguration>"},
+	{"policy", `{"Version":"2012-10-17","Statement":[{"Effect":"Deny","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::BUCKET/%s"}]}`},
+}
+
+func configureBucket(bucket, subresource, document string) bool {
+	answer := sendRequest(chooseNode(), createDocumentRequest("PUT", bucket, subresource, document))
+	if answer.isDefinite() && answer.status >= 300 {
+		promiseConfiguration.reportViolation("PUT of %s: %v", subresource, answer)
+	}
+	return answer.isSuccess()
+}
+
+func setVersioning(bucket, status string) bool {
+	return configureBucket(bucket, "versioning", "<VersioningConfiguration><Status>"+status+"</Status></VersioningConfiguration>")
+}
+
+// probeWriteHeader returns a probe for a setting whose value is 1 if a PUT's response has a real value of header.
+func probeWriteHeader(bucket, header string) func(*node, int) (response, bool, bool) {
+	return func(target *node, value int) (response, bool, bool) {
+		answer := sendRequest(target, request{method: "PUT", path: fmt.Sprint(bucket, "/", rand.IntN(8)), body: []byte("probe")})
+		isPresent := answer.headers.Get(header) != "" && answer.headers.Get(header) != "null"
+		return answer, isPresent == (value == 1), answer.status == 200
+	}
+}
+
+func runVersioningStateRound(bucket string) {
+	setting{subject: bucket, changeCount: 4, period: 2, probe: probeWriteHeader(bucket, "x-amz-version-id"),
+		change: func(value int) bool { return setVersioning(bucket, []string{"Suspended", "Enabled"}[value%2]) },
+	}.runRound(promiseVersioningState)
+}
+
+func runDefaultEncryptionRound(bucket string) {
+	setting{subject: bucket, changeCount: 3, period: 2, probe: probeWriteHeader(bucket, encryptionHeader),
+		change: func(value int) bool {
+			if value%2 == 1 {
+				return configureBucket(bucket, "encryption", defaultEncryptionDocument)
+			}
+			return sendRequest(chooseNode(), request{method: "DELETE", path: bucket, query: url.Values{"encryption": {""}}}).isSuccess()
+		},
+	}.runRound(promiseDefaultKey)
+}
+
+// runConfigurationRound changes all subresources concurrently, so a change that undoes another one is noticed.
+func runConfigurationRound(bucket string) {
+	runConcurrently(configurationFormats, len(configurationFormats), func(format [2]string) {
+		setting{subject: bucket + "?" + format[0], changeCount: 3,
+			change: func(value int) bool {
+				document := fmt.Appendf(nil, format[1], fmt.Sprint("value-", value))
+				return configureBucket(bucket, format[0], string(bytes.ReplaceAll(document, []byte("BUCKET"), []byte(bucket[1:]))))
+			},
+			probe: func(target *node, value int) (response, bool, bool) {
+				answer := sendRequest(target, request{method: "GET", path: bucket, query: url.Values{format[0]: {""}}})
+				isEqual := bytes.Contains(answer.body, fmt.Append(nil, "value-", value)) || value == 0 && answer.status == 404
+				return answer, isEqual, answer.isDefinite() && !answer.isBodyCut
+			},
+		}.runRound(promiseConfiguration)
+	})
+}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/tyto-store/tyto/internal/flow"
 )
 
 // On busy disks every read is late, and each decode adds up to twelve reads to their queues. See journal/reviews/erasure-coding.md.
@@ -23,13 +23,12 @@ type DecodeLimiter struct {
 	// hedgeSlots has an element for each decode of a range whose own disk may still answer.
 	hedgeSlots chan struct{}
 	// inputBytes has the inputs of the other decodes.
-	inputBytes    *semaphore.Weighted
-	maxInputBytes int64
+	inputBytes *flow.Pool
 }
 
-// NewDecodeLimiter returns a limiter under which the inputs of the decodes that are not hedges take at most maxInputBytes.
-func NewDecodeLimiter(maxInputBytes int64) *DecodeLimiter {
-	return &DecodeLimiter{hedgeSlots: make(chan struct{}, maxHedgedDecodes), inputBytes: semaphore.NewWeighted(maxInputBytes), maxInputBytes: maxInputBytes}
+// NewDecodeLimiter returns a limiter under which the inputs of the decodes that are not hedges take their memory from inputBytes.
+func NewDecodeLimiter(inputBytes *flow.Pool) *DecodeLimiter {
+	return &DecodeLimiter{hedgeSlots: make(chan struct{}, maxHedgedDecodes), inputBytes: inputBytes}
 }
 
 // reserveInputs waits until byteCount fits, or until no other decode runs. A nil l has no limit.
@@ -37,7 +36,7 @@ func (l *DecodeLimiter) reserveInputs(ctx context.Context, byteCount int64) (rel
 	if l == nil {
 		return func() {}, nil
 	}
-	byteCount = min(byteCount, l.maxInputBytes)
+	byteCount = min(byteCount, l.inputBytes.GetCapacity())
 	if err := l.inputBytes.Acquire(ctx, byteCount); err != nil {
 		return nil, err
 	}

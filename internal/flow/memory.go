@@ -33,37 +33,32 @@ type MemoryBudget struct {
 	// Garbage accumulates between collections. A collection costs time in proportion to the caches, so it grows with them.
 	Garbage int64
 
-	// RecentAppends holds the latest appends of small objects to the node's disks.
-	RecentAppends int64
-	// These hold the payloads that wait for their acknowledgment. Small ones never queue behind large ones, and
-	// large ones never behind the segments of slow clients.
-	SmallWrites, LargeWrites, SlowWrites int64
-	// LargeReads holds the large fetches of all downloads, read-ahead included.
-	LargeReads int64
-	// SlowReads holds the small fetches of the downloads that LargeReads has no room for.
-	// Nothing is set aside for it, and without a limit they never wait.
-	SlowReads int64
-	// RequestBodies holds whole payloads, and separately XML documents.
-	RequestBodies int64
+	Shares [shareCount]int64
 }
 
 // GetCacheBytes returns the size of the caches together.
 func (b MemoryBudget) GetCacheBytes() int64 { return b.ByteCache + b.RecordCache + b.JournalCache }
 
-func (b MemoryBudget) getBufferBytes() int64 {
-	return b.RecentAppends + b.SmallWrites + b.LargeWrites + b.SlowWrites + b.LargeReads + 2*b.RequestBodies
+// getBufferBytes returns the bytes that are set aside for the shares.
+func (b MemoryBudget) getBufferBytes() (total int64) {
+	for _, byteCount := range b.Shares {
+		total += byteCount
+	}
+	return total - b.Shares[ShareSlowReads]
 }
 
 func scaleMemoryBudget(limit, cacheBytes int64, scale float64) MemoryBudget {
 	cacheBytes = max(int64(float64(cacheBytes)*scale), min(cacheBytes, MinCacheBytes))
-	mebibyte := int64(max(scale, minBufferScale) * (1 << 20))
-	return MemoryBudget{
+	budget := MemoryBudget{
 		Limit:     limit,
 		ByteCache: cacheBytes - 2*(cacheBytes/8), RecordCache: cacheBytes / 8, JournalCache: cacheBytes / 8,
-		Garbage:       max(cacheBytes/4, minGarbageBytes),
-		RecentAppends: 64 * mebibyte, SmallWrites: 32 * mebibyte, LargeWrites: 48 * mebibyte, SlowWrites: 256 * mebibyte,
-		LargeReads: 64 * mebibyte, SlowReads: limit / slowReadsDivisor, RequestBodies: 256 * mebibyte,
+		Garbage: max(cacheBytes/4, minGarbageBytes),
 	}
+	for share, row := range shareTable {
+		budget.Shares[share] = row.fullMebibytes * int64(max(scale, minBufferScale)*(1<<20))
+	}
+	budget.Shares[ShareSlowReads] = limit / slowReadsDivisor
+	return budget
 }
 
 // Memory is the budget of one node, and whether its use as a whole has reached the limit. That covers what has no share:
@@ -78,7 +73,13 @@ type Memory struct {
 func NewMemory(limit, cacheBytes int64) *Memory {
 	full := scaleMemoryBudget(limit, cacheBytes, 1)
 	available := exhaustedShare*float64(limit) - float64(min(baseBytes, limit/2))
-	return &Memory{budget: scaleMemoryBudget(limit, cacheBytes, min(available/(float64(cacheBytes)+float64(full.getBufferBytes())), 1))}
+	bufferBytes := float64(full.getBufferBytes())
+	scale := min(available/(float64(cacheBytes)+bufferBytes), 1)
+	if scale < minBufferScale {
+		// The buffers shrink no further, so the caches leave them up to half of what is available.
+		scale = min(scale, max(available-minBufferScale*bufferBytes, available/2)/float64(cacheBytes))
+	}
+	return &Memory{budget: scaleMemoryBudget(limit, cacheBytes, scale)}
 }
 
 var defaultMemory = NewMemory(NoMemoryLimit, DefaultCacheBytes)

@@ -10,7 +10,7 @@ func TestSharesFitTheMemoryLimit(t *testing.T) {
 	for _, cacheBytes := range []int64{MinCacheBytes, DefaultCacheBytes, 64 << 30} {
 		for limit := int64(2 << 30); limit < 200<<30; limit += limit / 3 {
 			budget := NewMemory(limit, cacheBytes).GetBudget()
-			if budget.SmallWrites > 8<<20 {
+			if budget.Shares[ShareSmallWrites] > 8<<20 {
 				require.LessOrEqual(t, budget.GetCacheBytes()+budget.getBufferBytes()+baseBytes, limit*9/10+MinCacheBytes)
 			}
 			require.Less(t, budget.GetCacheBytes()+budget.getBufferBytes()+baseBytes, limit+limit/50)
@@ -21,7 +21,7 @@ func TestSharesFitTheMemoryLimit(t *testing.T) {
 		}
 	}
 	smallest := NewMemory(MinMemoryLimit, DefaultCacheBytes).GetBudget()
-	require.EqualValues(t, 12<<20, smallest.LargeWrites)
+	require.EqualValues(t, 12<<20, smallest.Shares[ShareLargeWrites])
 	require.Less(t, smallest.GetCacheBytes(), int64(MinMemoryLimit/4))
 }
 

@@ -76,7 +76,7 @@ func (s *services) startStorage() {
 	s.metadataClient = metadataclient.New(metadataclient.Config{
 		Transport: n.transport, View: view, Clock: s.cappedClock, Coherence: config.Coherence, TrustsClocks: config.TrustsClocks,
 		RecordCacheBytes: uint64(budget.RecordCache), BlockCache: byteCache, PrefersLocalBlocks: config.PrefersLocalBlocks,
-		RelayReadRate: config.RosterReadRate, Logger: logger, Registerer: registerer,
+		RelayReadRate: config.RosterReadRate, Memory: config.Memory, Logger: logger, Registerer: registerer,
 	})
 	var throttle *flow.Throttle
 	if !config.UnthrottledRepair {

@@ -4,6 +4,8 @@ import (
 	"container/list"
 	"sync"
 	"time"
+
+	"github.com/tyto-store/tyto/internal/flow"
 )
 
 // journal/decisions/overload.md has the measurements behind these values.
@@ -81,6 +83,9 @@ func newAdmissionControllers(slotCount int) (readAdmission, writeAdmission *admi
 func (s *Server) applyMemoryLimit(limitBytes int64) {
 	maxDemand := min(limitBytes/bytesPerRequestPair, maxActiveRequests)
 	s.readAdmission.maxDemand, s.writeAdmission.maxDemand = maxDemand, maxDemand
+	// A flow.Pool has no reserve for other access keys.
+	s.config.Memory.RegisterShare(flow.SharePayloads, s.config.Registerer, s.payloadBytes.used.Load)
+	s.config.Memory.RegisterShare(flow.ShareDocuments, s.config.Registerer, s.documentBytes.used.Load)
 }
 
 // acquirePermit admits a request that arrived at now within queueTimeout, or refuses it within maxRefusalDelay.

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tyto-store/tyto/internal/ascii"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/sigv4"
@@ -148,7 +149,7 @@ func (b *body) hasDeclaredTrailers() bool {
 const (
 	minBufferSizeBits = 12
 	maxBufferSizeBits = 22
-	// Buffers above maxUncountedSize count against flow.MemoryBudget.RequestBodies. The others are bounded by maxActiveRequests.
+	// Buffers above maxUncountedSize count against flow.SharePayloads or flow.ShareDocuments. The others are bounded by maxActiveRequests.
 	maxUncountedSize = 16 << 10
 )
 
@@ -184,7 +185,11 @@ func (c *call) acquireBytes(budget *limit, size, uncountedSize int64) (_ allocat
 	if size <= uncountedSize {
 		return allocation{}, true
 	}
-	return budget.tryAcquire(c.principal.Key.Id, size, c.server.config.Memory.GetBudget().RequestBodies)
+	share := flow.ShareDocuments
+	if budget == &c.server.payloadBytes {
+		share = flow.SharePayloads
+	}
+	return budget.tryAcquire(c.principal.Key.Id, size, c.server.config.Memory.GetBudget().Shares[share])
 }
 
 // readWholeBody returns all of source, or tooLarge if that is more than maxSize bytes. It reads into

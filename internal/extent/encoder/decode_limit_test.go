@@ -10,6 +10,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/rpc"
 )
 
@@ -66,7 +67,7 @@ func TestDecodesWaitForTheMemoryOfTheirInputs(t *testing.T) {
 		for maxInputBytes, expectedRoundCount := range map[int64]int{6 * inputBytes: 1, 2 * inputBytes: 3, 1: 6} {
 			fragments := extent.FragmentReader{
 				Client: gateway.Client, Set: encoding.Set, Fragments: encoding.Fragments[1:], Class: rpc.ClassData,
-				HedgeDelay: time.Second, Limiter: extent.NewDecodeLimiter(maxInputBytes),
+				HedgeDelay: time.Second, Limiter: extent.NewDecodeLimiter(flow.NewPool(maxInputBytes)),
 			}
 			elapsed := measureConcurrentCalls(6, func() {
 				actual, err := fragments.ReadRange(t.Context(), uint64(extent.GetBlockOffset(0)), length)

@@ -79,8 +79,8 @@ func TestLargeReadLeavesAStalledDiskWhileTheOthersAreBusy(t *testing.T) {
 func TestDownloadsHoldAtMostTheirSharesOfALowMemoryLimit(t *testing.T) {
 	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
 		object, memory := extenttest.WriteFiveCopies(gateway, 1<<20), flow.NewMemory(flow.MinMemoryLimit, flow.DefaultCacheBytes)
-		budget := memory.GetBudget()
-		budget.LargeReads, budget.SlowReads = 3<<20, 1<<20
+		shares := &memory.GetBudget().Shares
+		shares[flow.ShareLargeReads], shares[flow.ShareSlowReads] = 3<<20, 1<<20
 		limited := reader.New(reader.Config{Transport: gateway.Transport, View: gateway.View, Table: cluster.Table, Memory: memory})
 		streams := make(chan *reader.Stream, 30)
 		var heldBytes atomic.Int64
@@ -94,7 +94,7 @@ func TestDownloadsHoldAtMostTheirSharesOfALowMemoryLimit(t *testing.T) {
 			}()
 		}
 		time.Sleep(time.Second)
-		require.LessOrEqual(t, heldBytes.Load(), budget.LargeReads+budget.SlowReads)
+		require.LessOrEqual(t, heldBytes.Load(), shares[flow.ShareLargeReads]+shares[flow.ShareSlowReads])
 		for range cap(streams) {
 			(<-streams).Close()
 		}

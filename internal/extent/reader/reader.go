@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tyto-store/tyto/internal/blockcache"
 	"github.com/tyto-store/tyto/internal/extent"
@@ -53,7 +52,7 @@ type Reader struct {
 	client *extent.Client
 	health *health.Tracker
 	// fallbackBudget has the small fetches of the long ranges that budget has no room for.
-	budget, fallbackBudget *semaphore.Weighted
+	budget, fallbackBudget *flow.Pool
 	latencies              *health.ReadLatencies
 
 	smallLatency, bulkLatency flow.MovingMean
@@ -113,12 +112,13 @@ func New(config Config) *Reader {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	client := extent.NewClient(config.Transport, config.View)
 	reader := &Reader{
-		config: config, client: client, health: health.NewTracker(client, config.View), budget: semaphore.NewWeighted(config.Memory.GetBudget().LargeReads),
+		config: config, client: client, health: health.NewTracker(client, config.View),
 		latencies: health.NewReadLatencies(), pins: pinTable{counts: make(map[extent.ID]int)},
 		locations:      newLocationCache(),
-		fallbackBudget: semaphore.NewWeighted(config.Memory.GetBudget().SlowReads),
-		smallDecodes:   extent.NewDecodeLimiter(config.Memory.GetBudget().LargeReads),
-		bulkDecodes:    extent.NewDecodeLimiter(config.Memory.GetBudget().LargeReads),
+		budget:         config.Memory.OpenPool(flow.ShareLargeReads, config.Registerer),
+		fallbackBudget: config.Memory.OpenPool(flow.ShareSlowReads, config.Registerer),
+		smallDecodes:   extent.NewDecodeLimiter(config.Memory.OpenPool(flow.ShareSmallDecodes, config.Registerer)),
+		bulkDecodes:    extent.NewDecodeLimiter(config.Memory.OpenPool(flow.ShareLargeDecodes, config.Registerer)),
 		fetches:        extent.NewCounter(config.Registerer, "fetches", "Reads that missed the block cache."),
 		fetchedBytes:   extent.NewCounter(config.Registerer, "fetched_bytes", "Bytes of those reads."),
 		hedges:         extent.NewCounter(config.Registerer, "hedged_reads", "Reads sent to another replica after a delay."),

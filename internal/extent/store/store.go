@@ -76,7 +76,7 @@ func New(config Config) *Store {
 	s := &Store{
 		config:          config,
 		client:          extent.NewClient(config.Transport, config.View).WithThrottle(config.Throttle),
-		recent:          blockcache.NewRecentAppends(cmp.Or(config.RecentBytes, config.Memory.GetBudget().RecentAppends)),
+		recent:          blockcache.NewRecentAppends(cmp.Or(config.RecentBytes, config.Memory.GetBudget().Shares[flow.ShareRecentAppends])),
 		volumes:         make(map[topology.DiskID]*volume),
 		appendedBytes:   extent.NewCounter(config.Registerer, "stored_bytes", "Bytes that writers appended to local disks."),
 		memoryReads:     extent.NewCounter(config.Registerer, "memory_reads", "Reads that the store answered from memory."),

@@ -7,10 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/md5lanes"
 )
 
@@ -103,7 +102,7 @@ type pendingSegment struct {
 	// capacity is the most stored bytes.
 	capacity      int
 	reservedBytes int
-	budget        *semaphore.Weighted // The source of reservedBytes.
+	budget        *flow.Pool // The source of reservedBytes.
 	timer         *time.Timer
 }
 

@@ -68,7 +68,7 @@ type Writer struct {
 	digests   md5lanes.Group
 
 	smallQueue, bulkQueue, backgroundQueue *appendQueue
-	smallBudget, bulkBudget, slowBudget    *semaphore.Weighted
+	smallBudget, bulkBudget, slowBudget    *flow.Pool
 
 	// relocationSlot admits one call of relocateRequests.
 	relocationSlot *semaphore.Weighted
@@ -108,9 +108,9 @@ func New(config Config) *Writer {
 		smallQueue:      newAppendQueue(),
 		bulkQueue:       newAppendQueue(),
 		backgroundQueue: newAppendQueue(),
-		smallBudget:     semaphore.NewWeighted(config.Memory.GetBudget().SmallWrites),
-		slowBudget:      semaphore.NewWeighted(config.Memory.GetBudget().SlowWrites),
-		bulkBudget:      semaphore.NewWeighted(config.Memory.GetBudget().LargeWrites),
+		smallBudget:     config.Memory.OpenPool(flow.ShareSmallWrites, config.Registerer),
+		slowBudget:      config.Memory.OpenPool(flow.ShareSlowWrites, config.Registerer),
+		bulkBudget:      config.Memory.OpenPool(flow.ShareLargeWrites, config.Registerer),
 		relocationSlot:  semaphore.NewWeighted(1),
 		metrics: writerMetrics{
 			batches:                extent.NewCounter(config.Registerer, "written_batches", "Appends that four disks acknowledged."),
@@ -273,13 +273,8 @@ func (w *Writer) appendPaced(ctx context.Context, disk topology.DiskID, batch *e
 	return nil
 }
 
-func acquireBudget(ctx context.Context, budget *semaphore.Weighted, byteCount int, timeout time.Duration) error {
-	if budget.TryAcquire(int64(byteCount)) {
-		return nil
-	}
-	waitContext, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	if err := budget.Acquire(waitContext, int64(byteCount)); err != nil {
+func acquireBudget(ctx context.Context, budget *flow.Pool, byteCount int, timeout time.Duration) error {
+	if budget.AcquireWithin(ctx, int64(byteCount), timeout) != nil {
 		return errors.Join(extent.ErrOverloaded, ctx.Err())
 	}
 	return nil

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tyto-store/tyto/internal/blockcache"
 	"github.com/tyto-store/tyto/internal/clock"
@@ -23,7 +22,7 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// Config configures a Client. Logger and Registerer may be nil.
+// Config configures a Client. Memory, Logger and Registerer may be nil.
 type Config struct {
 	Transport *rpc.Transport
 	View      *topology.View
@@ -41,6 +40,7 @@ type Config struct {
 	BlockCache *blockcache.Cache
 	// PrefersLocalBlocks is lookup.Config.PrefersLocalBlocks.
 	PrefersLocalBlocks bool
+	Memory             *flow.Memory
 	Logger             *slog.Logger
 	Registerer         prometheus.Registerer
 }
@@ -60,10 +60,8 @@ type Client struct {
 	buckets   bucketCache
 	rebuilds  rebuildRegistry
 	lookups   *lookup.Reader
-	// listEntries has the capacity maxListEntries.
-	listEntries *semaphore.Weighted
-	// prefetchedEntries has the capacity maxPrefetchedEntries.
-	prefetchedEntries *semaphore.Weighted
+	// listBytes is flow.ShareListings. Prefetches count against prefetchedBytes too.
+	listBytes, prefetchedBytes *flow.Pool
 	// sessionFloor is the highest floor that any shard has reported.
 	sessionFloor atomic.Uint64
 	// smallWriteRate and smallWriteLatency describe the writes of ShouldForwardBody.
@@ -79,10 +77,9 @@ func New(config Config) *Client {
 		clock:     config.Clock,
 		router:    routing.New(config.Transport, config.View),
 		rebuilds:  rebuildRegistry{numberByID: make(map[uint64]int)},
-
-		listEntries:       semaphore.NewWeighted(maxListEntries),
-		prefetchedEntries: semaphore.NewWeighted(maxPrefetchedEntries),
+		listBytes: config.Memory.OpenPool(flow.ShareListings, config.Registerer),
 	}
+	client.prefetchedBytes = flow.NewPool(client.listBytes.GetCapacity() / prefetchShareDivisor)
 	client.Extents, client.Root, client.Reclaimer = table.NewExtents(client), table.NewRoot(client), reclaim.New(client, config.View)
 	client.lookups = lookup.New(lookup.Config{
 		Transport: config.Transport, View: config.View, Router: client.router, RelayReadRate: config.RelayReadRate,

@@ -9,8 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/metadata/session"
@@ -29,13 +28,13 @@ type routeState struct {
 	mutex sync.Mutex
 	queue *commitQueue
 
-	listEntries *semaphore.Weighted
+	listBytes *flow.Pool
 	// lastPageEntries is the size of the last page that could exceed minListCharge.
 	lastPageEntries atomic.Uint32
 }
 
 func getRouteState(route *routing.Route) *routeState {
-	return route.GetAttachment(func() any { return &routeState{listEntries: semaphore.NewWeighted(maxListEntriesPerShard)} }).(*routeState)
+	return route.GetAttachment(func() any { return &routeState{listBytes: flow.NewPool(maxListBytesPerShard)} }).(*routeState)
 }
 
 // write is one or more commands on their way to a final status.

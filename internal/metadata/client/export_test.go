@@ -76,7 +76,7 @@ func (c *Client) ForgetSession(bucket *metadata.Bucket, key string) {
 
 // ReservePrefetchedEntries leaves capacity for prefetchCount prefetches. It returns false if less than the rest is free.
 func (c *Client) ReservePrefetchedEntries(prefetchCount int64) bool {
-	return c.prefetchedEntries.TryAcquire(maxPrefetchedEntries - prefetchCount*minListCharge)
+	return c.prefetchedBytes.TryAcquire(c.prefetchedBytes.GetCapacity() - prefetchCount*prefetchBytes)
 }
 
 // CacheBucket stores bucket as if the root shard had confirmed it before any rebuild.

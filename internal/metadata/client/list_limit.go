@@ -5,17 +5,17 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
-// A page of 1,000 long keys has 1 MiB. These limits count the entries that a gateway has requested and not received, and
-// so bound the memory of the replicas that build the pages, and the bytes ahead of a commit's reply. The limit for one
-// shard keeps an unavailable shard from using up the gateway's.
+// The pools of listings count the entries that a gateway has requested and not received, and so bound the memory of the
+// replicas that build the pages, and the bytes ahead of a commit's reply.
 const (
-	maxListEntriesPerShard = 16 << 10
-	maxListEntries         = 128 << 10
+	// listEntryBytes is the charge for one entry: a page of 1,000 long keys has 1 MiB.
+	listEntryBytes = 1 << 10
+	// maxListBytesPerShard keeps an unavailable shard from using up flow.ShareListings, which is at least twice as large.
+	maxListBytesPerShard = 16 << 20
 	// minListCharge is the number of entries that a listing requests first where pages are short.
 	minListCharge = 32
 	// listQueueTimeout exceeds a failover, and leaves time for the read.
@@ -41,24 +41,12 @@ func (c *Client) readWithinListLimits(ctx context.Context, request *metadata.Rea
 }
 
 func (c *Client) chargeAndRead(ctx context.Context, state *routeState, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
-	entryCount := min(int64(request.Limit), maxListEntriesPerShard)
-	for _, limit := range [...]*semaphore.Weighted{state.listEntries, c.listEntries} {
-		if err := acquireListEntries(ctx, limit, entryCount); err != nil {
-			return nil, err
+	byteCount := min(int64(request.Limit)*listEntryBytes, maxListBytesPerShard)
+	for _, pool := range [...]*flow.Pool{state.listBytes, c.listBytes} {
+		if err := pool.AcquireWithin(ctx, byteCount, listQueueTimeout); err != nil {
+			return nil, fmt.Errorf("%w: too many listings are in progress: %w", metadata.ErrOverloaded, err)
 		}
-		defer limit.Release(entryCount)
+		defer pool.Release(byteCount)
 	}
 	return c.Read(ctx, request)
-}
-
-func acquireListEntries(ctx context.Context, limit *semaphore.Weighted, entryCount int64) error {
-	if limit.TryAcquire(entryCount) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, listQueueTimeout)
-	defer cancel()
-	if err := limit.Acquire(ctx, entryCount); err != nil {
-		return fmt.Errorf("%w: too many listings are in progress: %w", metadata.ErrOverloaded, err)
-	}
-	return nil
 }

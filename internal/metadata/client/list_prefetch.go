@@ -12,8 +12,9 @@ const (
 	// sequentialShardCount is the number of shards that a listing reads before it prefetches. Most pages end in these.
 	sequentialShardCount = 4
 	maxPrefetchBatchSize = 256
-	// maxPrefetchedEntries bounds the entries that a gateway's prefetches have requested, or hold for their listings.
-	maxPrefetchedEntries = maxListEntries / 4
+	// The entries that a gateway's prefetches have requested, or hold for their listings, may use this part of flow.ShareListings.
+	prefetchShareDivisor = 4
+	prefetchBytes        = minListCharge * listEntryBytes
 )
 
 // listPrefetcher reads the first entries of later shards concurrently, so that a page across thousands of sparse shards
@@ -29,7 +30,7 @@ type listPrefetcher struct {
 }
 
 type listPrefetch struct {
-	// cancel also releases the charge against maxPrefetchedEntries.
+	// cancel also releases the charge against Client.prefetchedBytes.
 	cancel   context.CancelFunc
 	done     chan struct{}
 	response *metadata.ReadResponse
@@ -94,10 +95,10 @@ func (p *listPrefetcher) startBatch(ctx context.Context, request *metadata.ReadR
 	}
 }
 
-// tryPrefetch returns false if maxPrefetchedEntries is reached. It never waits, because listings hold charges while they wait.
+// tryPrefetch returns false if Client.prefetchedBytes is exhausted. It never waits, because listings hold charges while they wait.
 func (p *listPrefetcher) tryPrefetch(ctx context.Context, request *metadata.ReadRequest, startKey []byte) bool {
 	client := p.client
-	if !client.prefetchedEntries.TryAcquire(minListCharge) {
+	if !client.prefetchedBytes.TryAcquire(prefetchBytes) {
 		return false
 	}
 	request = request.CloneVT()
@@ -108,9 +109,9 @@ func (p *listPrefetcher) tryPrefetch(ctx context.Context, request *metadata.Read
 	go func() {
 		defer close(prefetch.done)
 		prefetch.response, prefetch.err = client.chargeAndRead(ctx, getRouteState(client.router.Find(startKey).Route), request)
-		charge := int64(max(1, prefetch.response.GetEntryCount()))
-		client.prefetchedEntries.Release(minListCharge - charge)
-		context.AfterFunc(ctx, func() { client.prefetchedEntries.Release(charge) })
+		charge := int64(max(1, prefetch.response.GetEntryCount())) * listEntryBytes
+		client.prefetchedBytes.Release(prefetchBytes - charge)
+		context.AfterFunc(ctx, func() { client.prefetchedBytes.Release(charge) })
 	}()
 	return true
 }

@@ -11,7 +11,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Batching and syncing small appends](decisions/append-batching.md)
 - [Sending a written byte to each other zone once](decisions/append-relay.md)
 - [Several appends in flight on one extent](decisions/append-window.md) **(not in the product)**
-- [Eviction in the block cache](decisions/block-cache.md)
+- [Eviction in the caches of blocks and records](decisions/block-cache.md)
 - [Blocks from leaders](decisions/blocks-from-leaders.md)
 - [Binding votes and acknowledgments to boots](decisions/boot-ids.md)
 - [A bucket's configuration changes only while the bucket is closed](decisions/bucket-configuration.md)

@@ -1,4 +1,4 @@
-// Package audit writes one JSON line for each request that an operator may have to account for.
+// Package audit writes one JSON line for each request, or deletion by a lifecycle rule, that an operator may have to account for.
 package audit
 
 import (
@@ -34,6 +34,8 @@ type Event struct {
 	User                   string
 	Operation              string
 	Bucket, Key, VersionID string
+	// RuleID is that of the lifecycle rule that made the change.
+	RuleID string
 	// Source is that of a copy, as it was sent.
 	Source string
 	// IssuedID is the access key or the session that the request has created.
@@ -107,7 +109,7 @@ func (e *Event) appendMembers(line []byte) []byte {
 	for _, member := range [...]struct{ name, value string }{
 		{"key_id", e.KeyID}, {"claimed_key_id", e.ClaimedKeyID}, {"session_id", e.SessionID}, {"session_name", e.SessionName},
 		{"subject", e.Subject}, {"user", e.User}, {"operation", e.Operation}, {"bucket", e.Bucket}, {"key", e.Key},
-		{"version_id", e.VersionID}, {"source", e.Source}, {"issued_id", e.IssuedID}, {"error", e.ErrorCode},
+		{"version_id", e.VersionID}, {"rule_id", e.RuleID}, {"source", e.Source}, {"issued_id", e.IssuedID}, {"error", e.ErrorCode},
 	} {
 		if member.value != "" {
 			maxSize := maxValueSize

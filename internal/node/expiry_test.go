@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/audit"
 	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/lifecycle"
@@ -30,6 +31,11 @@ type expiryCluster struct {
 	*testCluster
 	beforeNextCommit atomic.Pointer[func()]
 	readCount        atomic.Int64
+	// hidesOutcomes reports every applied command as metadata.ErrOutcomeUnknown.
+	hidesOutcomes atomic.Bool
+	// auditLog is that of all nodes.
+	auditLog    *audit.Log
+	auditOutput auditOutput
 }
 
 type interceptedMetadata struct {
@@ -50,7 +56,13 @@ func (m interceptedMetadata) CommitUnderConfiguration(ctx context.Context, bucke
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
 		defer cancel()
 	}
-	return m.Metadata.CommitUnderConfiguration(ctx, bucket, commands)
+	results := m.Metadata.CommitUnderConfiguration(ctx, bucket, commands)
+	for index := range results {
+		if results[index] == nil && m.cluster.hidesOutcomes.Load() {
+			results[index] = metadata.ErrOutcomeUnknown
+		}
+	}
+	return results
 }
 
 func runWithExpiry(t *testing.T, mode coherence.Mode, test func(*testing.T, *expiryCluster)) {
@@ -58,8 +70,10 @@ func runWithExpiry(t *testing.T, mode coherence.Mode, test func(*testing.T, *exp
 	runWithNetwork(t, func(t *testing.T, base *testCluster) {
 		base.coherence = mode
 		cluster := &expiryCluster{testCluster: base}
+		cluster.auditLog = audit.NewLog(&cluster.auditOutput, false)
 		for _, name := range nineNodes {
 			config := cluster.newConfig(name)
+			config.Audit = cluster.auditLog
 			config.LifecycleDay, config.Tune = expiryDay, func(componentConfig any) {
 				if expiryConfig, isExpiry := componentConfig.(*expiry.Config); isExpiry {
 					expiryConfig.Metadata = interceptedMetadata{expiryConfig.Metadata, cluster}

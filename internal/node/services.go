@@ -120,7 +120,7 @@ func (s *services) startStorage() {
 		})).Run)
 		n.startLoop(expiry.NewService(tune(n, expiry.Config{
 			View: view, Metadata: s.metadataClient, Clock: s.cappedClock, Day: config.LifecycleDay, IsPaused: config.PausesLifecycle,
-			Throttle: throttle, Logger: logger, Registerer: registerer,
+			Throttle: throttle, Audit: config.Audit, Logger: logger, Registerer: registerer,
 			GetLedShards: func() []*topology.Shard { return metadata.GetLedObjectShards(n.GetStore()) },
 		})).Run)
 	}

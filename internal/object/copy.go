@@ -134,7 +134,7 @@ func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput, condi
 		}
 		output, update.Size = toWriteOutput(record), record.Size
 		output.Expiration = s.findExpiration(input.Bucket, input.Key, update)
-		output.VersionID, output.SourceVersionID = formatVersionID(receipt.VersionID), cmp.Or(input.Source.VersionID, source.VersionID)
+		output.VersionID, output.SourceVersionID = FormatVersionID(receipt.VersionID), cmp.Or(input.Source.VersionID, source.VersionID)
 		output.ModificationTime = s.resolveStoredTime(ctx, input.Bucket, input.Key, update, receipt.StoredTime)
 		return nil
 	})

@@ -76,7 +76,7 @@ func (s *Service) finishDeletion(ctx context.Context, bucket string, request met
 	case outcome.Err != nil:
 		return DeletionResult{Err: translateError(outcome.Err)}
 	case len(request.VersionID) == metadata.MarkerIDSize:
-		return DeletionResult{MarkerID: formatVersionID(request.VersionID)}
+		return DeletionResult{MarkerID: FormatVersionID(request.VersionID)}
 	}
 	markerID, err := s.resolveVersionID(ctx, bucket, request.Key, request.Conditions, outcome.MarkerID)
 	return DeletionResult{markerID, err}

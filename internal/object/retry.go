@@ -59,7 +59,7 @@ func (s *Service) resolveVersionID(ctx context.Context, bucket, key string, cond
 	if proposedID == nil {
 		return "", nil
 	}
-	output, err := s.resolveRetry(ctx, bucket, key, conditions, WriteOutput{VersionID: formatVersionID(proposedID)}, nil)
+	output, err := s.resolveRetry(ctx, bucket, key, conditions, WriteOutput{VersionID: FormatVersionID(proposedID)}, nil)
 	return output.VersionID, err
 }
 

@@ -91,13 +91,14 @@ func parseVersionID(text string) ([]byte, error) {
 		return metadata.NullVersionID, nil
 	}
 	id, err := hex.DecodeString(text)
-	if err != nil || len(id) != metadata.ObjectIDSize && len(id) != metadata.MarkerIDSize || text != formatVersionID(id) {
+	if err != nil || len(id) != metadata.ObjectIDSize && len(id) != metadata.MarkerIDSize || text != FormatVersionID(id) {
 		return nil, NewArgumentError("versionId", text, "%q is not a version ID.", text)
 	}
 	return id, nil
 }
 
-func formatVersionID(id []byte) string {
+// FormatVersionID returns the text by which clients name the version with id.
+func FormatVersionID(id []byte) string {
 	if bytes.Equal(id, metadata.NullVersionID) {
 		return NullVersionID
 	}
@@ -110,7 +111,7 @@ func getVersionID(record *metadata.Object) string {
 	if record.VersionSequence == 0 {
 		return ""
 	}
-	return formatVersionID(record.GetVersionID())
+	return FormatVersionID(record.GetVersionID())
 }
 
 // selectVersion takes the outcome of a read of the current version, which is usually the one with versionID, and
@@ -125,7 +126,7 @@ func (s *Service) selectVersion(ctx context.Context, bucket, key string, version
 	version, err := s.metadata.ReadVersion(ctx, bucket, key, versionID)
 	switch {
 	case errors.Is(err, metadata.ErrNoSuchKey) && versionID != nil && (len(versionID) > 1 || s.metadata.IsVersioned(bucket)):
-		return nil, ErrNoSuchVersion.WithField("VersionId", formatVersionID(versionID))
+		return nil, ErrNoSuchVersion.WithField("VersionId", FormatVersionID(versionID))
 	case err != nil || !version.IsDeleteMarker:
 		return version, err
 	}
@@ -133,7 +134,7 @@ func (s *Service) selectVersion(ctx context.Context, bucket, key string, version
 	if versionID != nil {
 		failure = *ErrVersionIsMarker
 	}
-	failure.DeleteMarker = &DeleteMarker{formatVersionID(version.GetVersionID()), toTime(version.ModifiedTime)}
+	failure.DeleteMarker = &DeleteMarker{FormatVersionID(version.GetVersionID()), toTime(version.ModifiedTime)}
 	return nil, &failure
 }
 
@@ -155,7 +156,7 @@ func formatVersionIDMarker(version *metadata.Object) string {
 	if version.IsLatest() && version.VersionSequence == 0 {
 		return NullVersionID
 	}
-	return formatVersionID(version.GetVersionID()) + "." + strconv.FormatUint(version.VersionSequence, 10)
+	return FormatVersionID(version.GetVersionID()) + "." + strconv.FormatUint(version.VersionSequence, 10)
 }
 
 // ListVersions returns one page of a bucket's versions and delete markers.
@@ -198,7 +199,7 @@ func toListedVersion(entry metadata.VersionEntry, includesMetadata bool) ListedV
 	version := entry.Version
 	listed := ListedVersion{
 		ListEntry: ListEntry{Key: entry.Key, Size: int64(version.Size), ETag: toETag(version.Md5, version.PartCount), ModificationTime: toTime(version.ModifiedTime)},
-		VersionID: formatVersionID(version.GetVersionID()), IsLatest: version.IsLatest(), IsDeleteMarker: version.IsDeleteMarker,
+		VersionID: FormatVersionID(version.GetVersionID()), IsLatest: version.IsLatest(), IsDeleteMarker: version.IsDeleteMarker,
 	}
 	listed.StorageClass = GetStorageClass(version.Headers)
 	// Before the cluster is upgraded, a listed version has neither a write ID nor metadata.

@@ -32,9 +32,9 @@ func (s *sweep) selectUploads(rows []*metadata.KeyValue) (expirations []expirati
 		if err := decodeRow(row, upload); err != nil {
 			return nil, err
 		}
-		if _, isExpired := s.findPassedDeadline(lifecycle.IncompleteUpload, row.Key, lifecycle.Candidate{StartTime: upload.CreatedTime}); isExpired {
+		if deadline, isExpired := s.findPassedDeadline(lifecycle.IncompleteUpload, row.Key, lifecycle.Candidate{StartTime: upload.CreatedTime}); isExpired {
 			command := &metadata.Command{Operation: metadata.Operation_OPERATION_ABORT_UPLOAD, Key: keys.TrimSuffix(row.Key), UploadId: upload.Id}
-			expirations = append(expirations, expiration{command, "upload"})
+			expirations = append(expirations, expiration{command, kindUpload, deadline.RuleID})
 		}
 	}
 	return expirations, nil
@@ -51,7 +51,8 @@ func (s *sweep) selectObjects(rows []*metadata.KeyValue) (expirations []expirati
 		if err := decodeRow(row, current); err != nil {
 			return nil, err
 		}
-		if _, isExpired := s.findPassedDeadline(lifecycle.CurrentVersion, row.Key, describeVersion(current, current.ModifiedTime)); !isExpired {
+		deadline, isExpired := s.findPassedDeadline(lifecycle.CurrentVersion, row.Key, describeVersion(current, current.ModifiedTime))
+		if !isExpired {
 			continue
 		}
 		// An empty write ID would be no condition.
@@ -62,7 +63,7 @@ func (s *sweep) selectObjects(rows []*metadata.KeyValue) (expirations []expirati
 		if !failpoint.IsEnabled("expire-without-recheck") {
 			command.Conditions = &metadata.Conditions{WriteId: current.WriteId, Revision: current.Revision}
 		}
-		expirations = append(expirations, expiration{command, "object"})
+		expirations = append(expirations, expiration{command, kindObject, deadline.RuleID})
 	}
 	return expirations, nil
 }
@@ -83,9 +84,9 @@ func (s *sweep) selectVersions(rows []*metadata.KeyValue) (expirations []expirat
 		if !bytes.Equal(objectKey, s.passedVersions.objectKey) {
 			s.passedVersions = versionCount{objectKey: objectKey}
 		}
-		target, kind, candidate := lifecycle.LoneMarker, "marker", describeVersion(version, version.ModifiedTime)
+		target, kind, candidate := lifecycle.LoneMarker, kindMarker, describeVersion(version, version.ModifiedTime)
 		if !version.IsLatest() {
-			target, kind, candidate.StartTime, candidate.NewerCount = lifecycle.NoncurrentVersion, "version", version.NoncurrentTime, s.passedVersions.count
+			target, kind, candidate.StartTime, candidate.NewerCount = lifecycle.NoncurrentVersion, kindVersion, version.NoncurrentTime, s.passedVersions.count
 			s.passedVersions.count++
 		} else if index+1 < len(rows) && bytes.Equal(objectKey, keys.TrimSuffix(rows[index+1].Key)) {
 			continue // The shard decides for a marker that ends the page.
@@ -94,7 +95,7 @@ func (s *sweep) selectVersions(rows []*metadata.KeyValue) (expirations []expirat
 			expirations = append(expirations, expiration{&metadata.Command{
 				Operation: metadata.Operation_OPERATION_EXPIRE_VERSION, Key: objectKey, VersionId: version.GetVersionID(),
 				Conditions: &metadata.Conditions{WriteId: version.WriteId, Revision: version.Revision}, RetainedCount: uint32(deadline.RetainedCount),
-			}, kind})
+			}, kind, deadline.RuleID})
 		}
 	}
 	return expirations, nil

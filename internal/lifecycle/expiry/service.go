@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tyto-store/tyto/internal/audit"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/lifecycle"
@@ -69,6 +70,7 @@ type Config struct {
 	// IsPaused keeps the node from sweeping, as for the start of a restored backup.
 	IsPaused   bool
 	Throttle   *flow.Throttle
+	Audit      *audit.Log
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }

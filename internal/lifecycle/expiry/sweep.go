@@ -5,17 +5,20 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tyto-store/tyto/internal/audit"
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/lifecycle"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/client/table"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/object"
 )
 
 const (
@@ -54,10 +57,21 @@ type tableSweep struct {
 	selectExpired func(rows []*metadata.KeyValue) ([]expiration, error)
 }
 
-// expiration is a command and the label of its metric.
+// expirationKind names what a command removes.
+type expirationKind struct{ metricLabel, auditOperation string }
+
+var (
+	kindObject  = &expirationKind{"object", "ExpireObject"}
+	kindVersion = &expirationKind{"version", "ExpireNoncurrentVersion"}
+	kindMarker  = &expirationKind{"marker", "ExpireDeleteMarker"}
+	kindUpload  = &expirationKind{"upload", "ExpireMultipartUpload"}
+)
+
+// expiration is a command and the rule that calls for it.
 type expiration struct {
 	command *metadata.Command
-	kind    string
+	kind    *expirationKind
+	ruleID  string
 }
 
 func (s *Service) sweepBucket(ctx context.Context, name string, span keys.Span) error {
@@ -179,7 +193,12 @@ func (s *sweep) commitEntry(ctx context.Context, entry []expiration) (hasConflic
 	for index, result := range s.config.Metadata.CommitUnderConfiguration(ctx, s.bucket, commands) {
 		switch {
 		case result == nil:
-			s.expiredCounts.WithLabelValues(entry[index].kind).Inc()
+			s.expiredCounts.WithLabelValues(entry[index].kind.metricLabel).Inc()
+			s.auditExpiration(&entry[index], http.StatusNoContent, "")
+		case errors.Is(result, metadata.ErrOutcomeUnknown):
+			// If the command was applied, the next sweep finds nothing to record.
+			s.auditExpiration(&entry[index], http.StatusServiceUnavailable, object.ErrUnavailable.Code)
+			err = result
 		case errors.Is(result, metadata.ErrObjectReplaced):
 			hasConflict = true
 		case !errors.Is(result, metadata.ErrNoSuchUpload) && !errors.Is(result, metadata.ErrPreconditionFailed):
@@ -187,4 +206,14 @@ func (s *sweep) commitEntry(ctx context.Context, entry []expiration) (hasConflic
 		}
 	}
 	return hasConflict, err
+}
+
+func (s *sweep) auditExpiration(expired *expiration, status int, errorCode string) {
+	if s.config.Audit == nil {
+		return
+	}
+	s.config.Audit.Record(&audit.Event{
+		Time: s.config.Clock.Wall(), Operation: expired.kind.auditOperation, RuleID: expired.ruleID, Status: status, ErrorCode: errorCode,
+		Bucket: s.bucket.Name, Key: string(keys.DecodeObject(expired.command.Key)), VersionID: object.FormatVersionID(expired.command.VersionId),
+	})
 }

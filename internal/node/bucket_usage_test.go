@@ -134,6 +134,26 @@ func TestQuotaRefusesUploadsUntilSpaceIsFreed(t *testing.T) {
 	})
 }
 
+func TestQuotaHoldsOnAGatewayThatHasCachedTheBucketWithoutIt(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.addGateway("gateway")
+		ctx, objects, gatewayUsage := t.Context(), cluster.getObjects("a1"), cluster.getInspector("gateway").Usage
+		for _, name := range []string{"kept", "recreated"} {
+			require.NoError(t, cluster.getObjects("gateway").CreateBucket(ctx, name))
+			if name == "recreated" {
+				require.NoError(t, objects.DeleteBucket(ctx, name))
+				require.NoError(t, objects.CreateBucket(ctx, name))
+			}
+			require.NoError(t, cluster.putObject("a1", name, "first", ""))
+			require.NoError(t, cluster.getInspector("a1").SetQuota(ctx, name, admin.QuotaChange{Objects: new(uint64(1))}))
+			bucket, err := cluster.getInspector("a1").Metadata.GetBucket(ctx, name)
+			require.NoError(t, err)
+			require.Eventually(t, func() bool { return gatewayUsage.CheckQuota(bucket) != nil }, countingTimeout, 100*time.Millisecond)
+			require.ErrorIs(t, cluster.putObject("gateway", name, "second", ""), object.ErrQuotaExceeded, name)
+		}
+	})
+}
+
 // waitUntilUsageEqualsListings needs buckets without versioning, of at most one page each.
 func (c *testCluster) waitUntilUsageEqualsListings() {
 	c.waitUntil(func() error {

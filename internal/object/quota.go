@@ -14,6 +14,8 @@ var ErrQuotaExceeded = &Error{Code: "QuotaExceeded", Message: "The bucket has re
 type Quotas interface {
 	// HasQuotas is false if CheckQuota succeeds for every bucket.
 	HasQuotas() bool
+	// IsReportedFull does not depend on the cached bucket, which can have an earlier quota or an earlier ID.
+	IsReportedFull(bucketName string) bool
 	// CheckQuota returns a description for the client if bucket has reached a quota.
 	CheckQuota(bucket *metadata.Bucket) error
 }
@@ -26,7 +28,7 @@ func (s *Service) checkQuota(ctx context.Context, bucketName string) error {
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
 	bucket, err := s.metadata.ResolveBucket(ctx, bucketName)
-	if err == nil && s.quotas.CheckQuota(bucket) == nil {
+	if err == nil && s.quotas.CheckQuota(bucket) == nil && !s.quotas.IsReportedFull(bucketName) {
 		return nil
 	}
 	if err == nil {

@@ -98,7 +98,11 @@ func (c *collector) update(buckets []bucketQuota, now time.Time) {
 	c.ledger, c.quotaSummary = c.ledger.merge(selectNewest(recent)), &Summary{Buckets: map[uint64]*Bucket{}}
 	for _, bucket := range buckets {
 		if bucket.quotaBytes != 0 || bucket.quotaObjects != 0 {
-			c.quotaSummary.Buckets[bucket.id] = c.ledger.sumBucket(bucket.id, now)
+			sum := c.ledger.sumBucket(bucket.id, now)
+			if sum.Counts.CheckQuota(&metadata.BucketConfiguration{QuotaBytes: bucket.quotaBytes, QuotaObjects: bucket.quotaObjects}) != nil {
+				sum.NameIfFull = bucket.name
+			}
+			c.quotaSummary.Buckets[bucket.id] = sum
 		}
 	}
 }

@@ -53,6 +53,8 @@ type Service struct {
 	tracker   atomic.Pointer[tracker]
 	// quotaUsage has the buckets with quotas, as of the last exchange.
 	quotaUsage atomic.Pointer[Summary]
+	// fullNames has each Bucket.name_if_full of quotaUsage.
+	fullNames atomic.Pointer[map[string]bool]
 }
 
 // NewService registers the node's handlers. Run must follow.
@@ -131,7 +133,15 @@ func (s *Service) exchangeReports(ctx context.Context) {
 	}
 	request := &ExchangeRequest{NodeId: view.SelfID(), Shards: s.tracker.Load().listReports()}
 	if summary, err := exchangeMethod.Call(ctx, s.config.Transport, view.GetAddress(controller), request); err == nil {
-		s.quotaUsage.Store(keepHigherCounts(summary, s.quotaUsage.Load()))
+		summary = keepHigherCounts(summary, s.quotaUsage.Load())
+		fullNames := map[string]bool{}
+		for _, bucket := range summary.Buckets {
+			if name := bucket.GetNameIfFull(); name != "" {
+				fullNames[name] = true
+			}
+		}
+		s.fullNames.Store(&fullNames)
+		s.quotaUsage.Store(summary)
 	}
 }
 
@@ -159,6 +169,12 @@ func (s *Service) CheckQuota(bucket *metadata.Bucket) error {
 		return err
 	}
 	return known.Counts.CheckQuota(&configuration)
+}
+
+// IsReportedFull reports whether the controller has found a bucket of this name at its quota. It makes no call.
+func (s *Service) IsReportedFull(bucketName string) bool {
+	fullNames := s.fullNames.Load()
+	return fullNames != nil && (*fullNames)[bucketName]
 }
 
 // HasQuotas reports whether CheckQuota can fail for any bucket.

@@ -254,8 +254,10 @@ type Bucket struct {
 	IsPartial bool `protobuf:"varint,2,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	// The time since the oldest part was counted.
 	AgeMilliseconds int64 `protobuf:"varint,3,opt,name=age_milliseconds,json=ageMilliseconds,proto3" json:"age_milliseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In an exchange, the bucket's name if it has reached the quota that the controller has read.
+	NameIfFull    string `protobuf:"bytes,4,opt,name=name_if_full,json=nameIfFull,proto3" json:"name_if_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -307,6 +309,13 @@ func (x *Bucket) GetAgeMilliseconds() int64 {
 		return x.AgeMilliseconds
 	}
 	return 0
+}
+
+func (x *Bucket) GetNameIfFull() string {
+	if x != nil {
+		return x.NameIfFull
+	}
+	return ""
 }
 
 // Summary has buckets by ID. That of an exchange has only those with a quota.
@@ -434,12 +443,14 @@ const file_internal_usage_usage_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x12.tyto.usage.CountsR\x05value:\x028\x01\"[\n" +
 	"\x0fExchangeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12/\n" +
-	"\x06shards\x18\x02 \x03(\v2\x17.tyto.usage.ShardReportR\x06shards\"~\n" +
+	"\x06shards\x18\x02 \x03(\v2\x17.tyto.usage.ShardReportR\x06shards\"\xa0\x01\n" +
 	"\x06Bucket\x12*\n" +
 	"\x06counts\x18\x01 \x01(\v2\x12.tyto.usage.CountsR\x06counts\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\x02 \x01(\bR\tisPartial\x12)\n" +
-	"\x10age_milliseconds\x18\x03 \x01(\x03R\x0fageMilliseconds\"\xb8\x01\n" +
+	"\x10age_milliseconds\x18\x03 \x01(\x03R\x0fageMilliseconds\x12 \n" +
+	"\fname_if_full\x18\x04 \x01(\tR\n" +
+	"nameIfFull\"\xb8\x01\n" +
 	"\aSummary\x12:\n" +
 	"\abuckets\x18\x01 \x03(\v2 .tyto.usage.Summary.BucketsEntryR\abuckets\x12!\n" +
 	"\fis_premature\x18\x02 \x01(\bR\visPremature\x1aN\n" +

@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	unsafe "unsafe"
 )
 
 const (
@@ -110,6 +111,7 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.Counts = m.Counts.CloneVT()
 	r.IsPartial = m.IsPartial
 	r.AgeMilliseconds = m.AgeMilliseconds
+	r.NameIfFull = m.NameIfFull
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -300,6 +302,9 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 		return false
 	}
 	if this.AgeMilliseconds != that.AgeMilliseconds {
+		return false
+	}
+	if this.NameIfFull != that.NameIfFull {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -602,6 +607,13 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.NameIfFull) > 0 {
+		i -= len(m.NameIfFull)
+		copy(dAtA[i:], m.NameIfFull)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NameIfFull)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.AgeMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeMilliseconds))
 		i--
@@ -838,6 +850,10 @@ func (m *Bucket) SizeVT() (n int) {
 	}
 	if m.AgeMilliseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeMilliseconds))
+	}
+	l = len(m.NameIfFull)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1537,6 +1553,38 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameIfFull", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NameIfFull = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2488,6 +2536,42 @@ func (m *Bucket) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameIfFull", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.NameIfFull = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,3 +38,6 @@ In five trials on an idle cluster, `tyto bucket list` showed a PUT after 0.4 to 
 ## Wrong guess
 
 A new controller answered "0 objects, still counting" for three seconds, and a test met that at once, because leader balancing moves the root shard too. `tyto bucket list` now waits until every node has had time to report.
+
+A gateway first compared the sums only with the quota in its cached bucket. One that had cached the bucket before the quota was set, or before the bucket was recreated, accepted its next upload however late that came.
+A recorded client history found it. The reply now also names the buckets that are full by the controller's quota, and a gateway reads the current bucket for those.

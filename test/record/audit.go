@@ -35,7 +35,7 @@ type auditTrail struct {
 var sessionSecrets sync.Map
 
 func (t *auditTrail) addRequest(input request, answer response) {
-	isChange := input.method != "GET" && input.method != "HEAD" && answer.isSuccess()
+	isChange := slices.Contains([]string{"PUT", "POST", "DELETE"}, input.method) && answer.isSuccess()
 	if !isChange && answer.status != 403 {
 		return
 	}

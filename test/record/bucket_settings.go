@@ -11,9 +11,13 @@ import (
 
 const defaultEncryptionDocument = "<ServerSideEncryptionConfiguration><Rule><ApplyServerSideEncryptionByDefault><SSEAlgorithm>AES256</SSEAlgorithm></ApplyServerSideEncryptionByDefault></Rule></ServerSideEncryptionConfiguration>"
 
+const corsFormat = "<CORSConfiguration><CORSRule><AllowedOrigin>https://%s.example</AllowedOrigin><AllowedMethod>PUT</AllowedMethod></CORSRule></CORSConfiguration>"
+
 // configurationFormats has a document for each subresource, with a placeholder for a value.
 var configurationFormats = [][2]string{
 	{"lifecycle", "<LifecycleConfiguration><Rule><ID>%s</ID><Status>Enabled</Status><Filter><Prefix>unused/</Prefix></Filter><Expiration><Days>9</Days></Expiration></Rule></LifecycleConfiguration>"},
+	{"tagging", "<Tagging><TagSet><Tag><Key>name</Key><Value>%s</Value></Tag></TagSet></Tagging>"},
+	{"cors", corsFormat},
 	{"policy", `{"Version":"2012-10-17","Statement":[{"Effect":"Deny","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::BUCKET/%s"}]}`},
 }
 
@@ -70,4 +74,24 @@ func runConfigurationRound(bucket string) {
 			},
 		}.runRound(promiseConfiguration)
 	})
+}
+
+func runPreflightRound(bucket string) {
+	formatOrigin := func(value int) string { return fmt.Sprintf("https://value-%d.example", value) }
+	setRule := func(value int) bool {
+		return configureBucket(bucket, "cors", fmt.Sprintf(corsFormat, fmt.Sprint("value-", value)))
+	}
+	if !setRule(0) {
+		return
+	}
+	setting{subject: bucket, changeCount: 3, change: setRule,
+		probe: func(target *node, value int) (response, bool, bool) {
+			input := request{method: "OPTIONS", path: bucket + "/key", headers: map[string]string{"origin": formatOrigin(value), "access-control-request-method": "PUT"}}
+			if rand.IntN(2) == 0 {
+				input = request{method: "PUT", path: bucket + "/key", headers: map[string]string{"origin": formatOrigin(value)}}
+			}
+			answer := sendRequest(target, input)
+			return answer, answer.headers.Get("Access-Control-Allow-Origin") == formatOrigin(value), answer.isDefinite()
+		},
+	}.runRound(promiseCORS)
 }

@@ -113,7 +113,7 @@ func runSlowDownloads() {
 	for ; !isStopping.Load(); sleepSeconds(1) {
 		key, id, target := createKey("layout"), lastID.Add(1), chooseNode()
 		created, parts := createContent(42<<20, true)
-		attributes := map[string]string{"x-amz-meta-id": fmt.Sprint(id)}
+		attributes := createAttributes(id)
 		created.requestEncryption(attributes)
 		completion, failure := uploadParts(target, "/lake/"+key.name, attributes, parts, 3)
 		if failure.status != 0 {

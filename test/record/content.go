@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5"
 	"encoding/binary"
 	"fmt"
@@ -86,4 +87,18 @@ func findContent(key, etag string) *content {
 		return &content{id: -1}
 	}
 	return found.(*content)
+}
+
+func getStorageClass(metadataID int64) string {
+	return []string{"STANDARD", "STANDARD_IA", "GLACIER_IR"}[metadataID%3]
+}
+
+// createAttributes returns the headers that give an object metadataID and the storage class of that ID.
+func createAttributes(metadataID int64) map[string]string {
+	return map[string]string{"x-amz-meta-id": fmt.Sprint(metadataID), "x-amz-storage-class": getStorageClass(metadataID)}
+}
+
+func verifyStorageClass(answer response, metadataID int64) {
+	actual := cmp.Or(answer.headers.Get("x-amz-storage-class"), "STANDARD")
+	promiseStorageClass.verify(actual == getStorageClass(metadataID), "%v has %s with the metadata %d", answer, actual, metadataID)
 }

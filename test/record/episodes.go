@@ -141,13 +141,10 @@ var faultKinds = map[string]struct {
 	}},
 }
 
-// runZoneAndTwoDisks fails a disk without a journal in each of the two other zones, from a state without damage.
+// runZoneAndTwoDisks stops the zone that may be damaged, and fails a disk without a journal in each other zone.
 func runZoneAndTwoDisks(e *episode) {
-	if !waitUntil(30, func() bool { return verifyRepair(getStatus()) }) {
-		e.Kind = "skipped"
-		return
-	}
-	zone := chooseZone()
+	zone := chooseDamageZone()
+	e.MayLackFragments = slices.ContainsFunc(damagedNodes, func(index int) bool { return nodes[index].zone != zone })
 	var diskNodes []*node
 	for _, other := range listOtherZoneNodes(zone)[:2] {
 		diskNodes = append(diskNodes, chooseOne(selectNodes(listStorageNodes(listZoneNodes(other.zone)), func(n *node) bool {
@@ -164,19 +161,21 @@ func runZoneAndTwoDisks(e *episode) {
 	endZoneFault()
 	waitUntil(30, areAllServing)
 	for _, n := range diskNodes {
-		e.Affected = append(e.Affected, n.index)
+		e.Affected, damagedNodes = append(e.Affected, n.index), append(damagedNodes, n.index)
 	}
 	stopNodes(diskNodes, syscall.SIGKILL)
 }
 
-// verifyRepair reports whether no damage remains. Undetected damage does not change the status, so that takes a scrub.
-func verifyRepair(status clusterStatus) bool {
-	if status.Healthy && damagedZone != "" {
-		if _, err := nodes[0].runCommand(30, "scrub", damagedZone); err == nil && getStatus().Healthy {
-			damagedZone, damagedNodes = "", nil
-		}
+// verifyRepair ends the restriction to damagedZone. Undetected damage does not change the status, so that takes a scrub.
+func verifyRepair() {
+	isHealthy := func() bool { return getStatus().Healthy }
+	if damagedZone == "" || !waitUntil(3, isHealthy) {
+		return
 	}
-	return status.Healthy && damagedZone == ""
+	if _, err := nodes[0].runCommand(30, "scrub", damagedZone); err == nil && waitUntil(10, isHealthy) {
+		logProgress("zone %s is repaired", damagedZone)
+		damagedZone, damagedNodes = "", nil
+	}
 }
 
 // exceedsZoneAndNode reports whether the storage nodes among indexes are more than those of one zone and one other.
@@ -216,6 +215,7 @@ func injectFaults() {
 		requireSuccess(fmt.Errorf("-only-faults %q selects no fault kind", *onlyFaults))
 	}
 	loadStart, shardIDs := getTime(), map[uint64]bool{}
+	getFaultTime := func() float64 { return loadStart + duration.Seconds()*float64(injectedFaultCount)/float64(*faultCount) }
 	var status clusterStatus
 	// The bounds of quotas hold only without a fault, so the first round of each scenario has none.
 	for sleepSeconds(15); injectedFaultCount < *faultCount; {
@@ -223,11 +223,13 @@ func injectFaults() {
 		if len(episodes)%len(kinds) == 0 {
 			random.Shuffle(len(kinds), func(first, second int) { kinds[first], kinds[second] = kinds[second], kinds[first] })
 		}
-		sleepSeconds(max(0.5, loadStart+duration.Seconds()*float64(injectedFaultCount)/float64(*faultCount)-getTime()))
+		sleepSeconds(max(0.5, getFaultTime()-getTime()))
 		current := &episode{Kind: kinds[len(episodes)%len(kinds)], Start: getTime()}
 		episodes = append(episodes, current)
 		faultKinds[current.Kind].run(current)
-		current.MayLackFragments = current.Kind != "zone-and-two-disks" && exceedsZoneAndNode(slices.Concat(current.Affected, damagedNodes))
+		if current.Kind != "zone-and-two-disks" {
+			current.MayLackFragments = exceedsZoneAndNode(slices.Concat(current.Affected, damagedNodes))
+		}
 		startNodes(nodes)
 		faultEnd := getTime()
 		// The guarantees allow 30 s, and 2 min after a restart of all nodes.
@@ -245,13 +247,14 @@ func injectFaults() {
 			return
 		}
 		current.End = getTime()
-		if random.IntN(2) == 0 {
-			verifyRepair(status)
-		}
 		for _, shard := range status.Shards {
 			shardIDs[shard.ID] = true
 		}
 		logProgress("recovered in %.1f s; %d faults; %d shards, %d seen in all; problems %v", current.End-faultEnd, injectedFaultCount, len(status.Shards), len(shardIDs), status.Problems)
+		// A scrub takes seconds, so it is omitted while the faults are a minute behind their schedule.
+		if random.IntN(2) == 0 && getTime() < getFaultTime()+60 {
+			verifyRepair()
+		}
 	}
 	sleepSeconds(loadStart + duration.Seconds() - getTime())
 }

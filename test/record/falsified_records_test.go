@@ -86,6 +86,8 @@ func TestFalsifiedAnswersAreDetected(t *testing.T) {
 	verifyContent := func(answer *response) { object.verifyAnswer(*answer, 0, 100) }
 	requireDetection(t, promiseBytes, create, verifyContent, wrongBodies)
 	requireDetection(t, promiseEncryptionState, create, verifyContent, map[string]func(*response){"plaintext": func(answer *response) { answer.headers = nil }})
+	requireDetection(t, promiseStorageClass, create, func(answer *response) { verifyStorageClass(*answer, 3) },
+		map[string]func(*response){"other class": func(answer *response) { answer.headers.Set("x-amz-storage-class", "STANDARD_IA") }})
 	requireDetection(t, promiseCustomerKey, create, func(answer *response) { promiseCustomerKey.verifyBody("read", *answer, generateBody(2, 100)) }, wrongBodies)
 	requireDetection(t, promiseRetry, create, func(answer *response) { promiseRetry.verifyStatus("retry", *answer, 200) },
 		map[string]func(*response){"412": func(answer *response) { answer.status = 412 }})

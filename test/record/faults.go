@@ -37,7 +37,7 @@ var (
 	random             *rand.Rand
 	// damagedZone is the only zone that may lose data until the status is healthy again.
 	damagedZone string
-	// damagedNodes has the indexes of the nodes of damagedZone that may lack data.
+	// damagedNodes has the indexes of the nodes that may lack data until then.
 	damagedNodes []int
 )
 

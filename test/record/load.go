@@ -133,7 +133,8 @@ func (k *objectKey) writeObject(target *node, kind string) {
 	}
 	id, path := lastID.Add(1), "/lake/"+k.name
 	entry := &operation{Kind: kind, Input: version{Metadata: id, Tag: id}, IsLarge: k.isLarge()}
-	attributes := map[string]string{"x-amz-meta-id": fmt.Sprint(id), "x-amz-tagging": fmt.Sprint("id=", id)}
+	attributes := createAttributes(id)
+	attributes["x-amz-tagging"] = fmt.Sprint("id=", id)
 	input := request{method: "PUT", path: path, headers: attributes}
 	var parts [][]byte
 	if kind == "put" || kind == "multipart" || strings.HasPrefix(kind, "invalid-put") {
@@ -150,7 +151,8 @@ func (k *objectKey) writeObject(target *node, kind string) {
 		entry.Input.Content = copySource.id
 		attributes["x-amz-copy-source"], attributes["x-amz-metadata-directive"], attributes["x-amz-tagging-directive"] = "/lake/source", "REPLACE", "REPLACE"
 	case "self-copy", "self-copy-checksum":
-		input.headers = map[string]string{"x-amz-meta-id": fmt.Sprint(id), "x-amz-copy-source": path, "x-amz-metadata-directive": "REPLACE"}
+		input.headers = createAttributes(id)
+		input.headers["x-amz-copy-source"], input.headers["x-amz-metadata-directive"] = path, "REPLACE"
 		if kind == "self-copy-checksum" {
 			input.headers["x-amz-checksum-algorithm"] = "SHA256"
 		}
@@ -275,6 +277,7 @@ func (k *objectKey) readObject(target *node, kind string) *operation {
 		entry.Result.Content = found.id
 		entry.Result.Metadata, _ = strconv.ParseInt(answer.headers.Get("x-amz-meta-id"), 10, 64)
 		entry.Result.Metadata = max(entry.Result.Metadata, 1)
+		verifyStorageClass(answer, entry.Result.Metadata)
 		modified, _ := http.ParseTime(answer.headers.Get("Last-Modified"))
 		entry.Modified = modified.Unix()
 		if input.method == "GET" {

@@ -31,7 +31,7 @@ var (
 	skipRequests  = flag.String("skip-requests", "", "comma-separated request kinds to omit")
 	coherenceMode = flag.String("coherence", "default", "default, mixed, or a value of --coherence")
 	keepDisks     = flag.Bool("keep-disks", false, "keep the disks after the run")
-	serverFlags   = flag.String("server-flags", "--shard-split-load 150 --shard-merge-delay 2s --voter-grace-period 8s --repair-grace-period 10s --rebalance-min-age 20s --roster-read-rate 50 --snapshot-window 0", "additional flags of tyto server")
+	serverFlags   = flag.String("server-flags", "--shard-split-load 300 --shard-merge-delay 2s --voter-grace-period 8s --repair-grace-period 10s --rebalance-min-age 20s --roster-read-rate 50 --snapshot-window 0", "additional flags of tyto server")
 
 	startTime  = time.Now()
 	isStopping atomic.Bool

@@ -59,6 +59,8 @@ var (
 	promiseNoPlaintext     = declarePromise("no file has the plaintext of an encrypted object")
 	promiseEncodedRead     = declarePromise("erasure-coded objects stay readable")
 	promiseEncodedOutage   = declarePromise("erasure-coded objects are readable without a zone and two disks")
+	promiseCORS            = declarePromise("a change of CORS rules holds on every node")
+	promiseStorageClass    = declarePromise("an object keeps its storage class")
 	promiseConfiguration   = declarePromise("a bucket's settings read back as stored")
 )
 

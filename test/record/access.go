@@ -8,14 +8,16 @@ import (
 	"math/rand/v2"
 	"net/url"
 	"sync/atomic"
+	"time"
 )
 
 // accessChangeCount is the number of changes in a round. Value i of a policy or of grants permits only the object i.
 const accessChangeCount = 4
 
-func createAccessKey(grants ...string) (key *accessKey, isCreated bool) {
+// createAccessKey takes the zero expiryTime for a key that does not expire.
+func createAccessKey(grant string, expiryTime time.Time) (key *accessKey, isCreated bool) {
 	key = &accessKey{}
-	return key, chooseNode().callAdmin("POST", "/v1/keys", map[string]any{"name": fmt.Sprint("key-", lastID.Add(1)), "grants": grants}, key, 15) == nil
+	return key, chooseNode().callAdmin("POST", "/v1/keys", map[string]any{"name": fmt.Sprint("key-", lastID.Add(1)), "grants": []string{grant}, "expires": expiryTime}, key, 15) == nil
 }
 
 func revokeAccessKey(key *accessKey) bool {
@@ -58,7 +60,7 @@ func writeProbedObjects(bucket string) bool {
 
 // sendAccessProbe reads or writes an object of writeProbedObjects, with one of keys.
 func sendAccessProbe(target *node, bucket string, value int, keys ...*accessKey) response {
-	input := request{method: "GET", path: fmt.Sprint(bucket, "/", value), key: keys[rand.IntN(len(keys))]}
+	input := request{method: "GET", path: fmt.Sprint(bucket, "/", value), key: keys[rand.IntN(len(keys))], isPresigned: rand.IntN(3) == 0}
 	if rand.IntN(3) == 0 {
 		input.method, input.body = "PUT", []byte("probe")
 	}
@@ -75,7 +77,7 @@ func probePermission(bucket string, keys ...*accessKey) func(*node, int) (respon
 // runAccessRound takes one key and a session of it through changes of grants, changes of a policy, and a revocation.
 func runAccessRound(bucket string) {
 	name := bucket[1:]
-	key, isCreated := createAccessKey("read-put:" + name + "/0")
+	key, isCreated := createAccessKey("read-put:"+name+"/0", time.Time{})
 	if !isCreated {
 		return
 	}
@@ -100,16 +102,33 @@ func runAccessRound(bucket string) {
 	}
 	// With the whole bucket granted, only the revocation can refuse the last object.
 	setGrants("read-put:" + name)
-	var isRevoking atomic.Bool
-	setting{subject: key.ID, changeCount: 1,
-		change: func(int) bool { isRevoking.Store(true); return revokeAccessKey(key) },
+	runInvalidationRound(promiseRevocation, bucket, func() bool { return revokeAccessKey(key) }, key, session)
+}
+
+// runInvalidationRound probes keys until and after invalidate has ended them.
+func runInvalidationRound(checked promise, bucket string, invalidate func() bool, keys ...*accessKey) {
+	var hasBegun atomic.Bool
+	setting{subject: keys[0].ID, changeCount: 1,
+		change: func(int) bool { hasBegun.Store(true); return invalidate() },
 		probe: func(target *node, value int) (response, bool, bool) {
 			// An earlier refusal shows nothing: the node may have been down when the key was created.
-			isRefusalDefinite := isRevoking.Load()
-			answer := sendAccessProbe(target, bucket, accessChangeCount, key, session)
+			isRefusalDefinite := hasBegun.Load()
+			answer := sendAccessProbe(target, bucket, accessChangeCount, keys...)
 			return answer, (answer.status == 200) == (value == 0), answer.status == 200 || isRefusalDefinite && answer.isDefinite()
 		},
-	}.runRound(promiseRevocation)
+	}.runRound(checked)
+}
+
+func runKeyExpiryRound(bucket string) {
+	expiryTime := time.Now().Add(8 * time.Second).Truncate(time.Second)
+	key, isCreated := createAccessKey("read-put:"+bucket[1:], expiryTime)
+	if !isCreated {
+		return
+	}
+	if session := assumeRole(key, "*"); session != nil && writeProbedObjects(bucket) {
+		// A node whose clock is behind knows the majority's time to within a second.
+		runInvalidationRound(promiseKeyExpiry, bucket, func() bool { time.Sleep(time.Until(expiryTime) + time.Second); return true }, key, session)
+	}
 }
 
 // runSessionRound narrows a session twice, and uses it on every node.

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 // auditDelaySeconds is the documented 0.2 s, plus a margin for the scheduler.
@@ -92,7 +93,9 @@ func (n *node) getAuditPath() string {
 	return filepath.Join(*runDirectory, fmt.Sprintf("audit-%d.jsonl", n.index))
 }
 
-func checkAuditLogs() {
+// checkAuditLogs returns the number of lines that lifecycle rules have written.
+func checkAuditLogs() int {
+	var ruleLineCount atomic.Int64
 	secrets := []string{token, defaultKey.Secret, base64.StdEncoding.EncodeToString(masterKey), base64.StdEncoding.EncodeToString(customerKey)}
 	sessionSecrets.Range(func(secret, sessionToken any) bool {
 		secrets = append(secrets, secret.(string), sessionToken.(string))
@@ -102,6 +105,7 @@ func checkAuditLogs() {
 	runConcurrently(nodes, 8, func(n *node) {
 		log, err := os.ReadFile(n.getAuditPath())
 		requireSuccess(err)
+		ruleLineCount.Add(int64(bytes.Count(log, []byte(`"rule_id"`))))
 		lostCounts[n.index] = n.audit.checkLog(log)
 		checkSecretsAreAbsent(n.getAuditPath(), log, secrets)
 	})
@@ -111,4 +115,5 @@ func checkAuditLogs() {
 		log, _ := os.ReadFile(path)
 		checkSecretsAreAbsent(path, log, secrets)
 	})
+	return int(ruleLineCount.Load())
 }

@@ -219,6 +219,9 @@ func injectFaults() {
 	var status clusterStatus
 	// The bounds of quotas hold only without a fault, so the first round of each scenario has none.
 	for sleepSeconds(15); injectedFaultCount < *faultCount; {
+		if len(episodes) == 5 {
+			rotateMasterKey()
+		}
 		// Each kind occurs by its weight before the next shuffle.
 		if len(episodes)%len(kinds) == 0 {
 			random.Shuffle(len(kinds), func(first, second int) { kinds[first], kinds[second] = kinds[second], kinds[first] })

@@ -6,6 +6,7 @@ package main
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"os/signal"
 	"slices"
@@ -94,22 +95,25 @@ func main() {
 		go monitorMetrics(n)
 	}
 	startDiskMonitor()
+	firstMasterKeyID := getStatus().MasterKeyID
 	var clients sync.WaitGroup
 	startLoad(&clients)
 	injectFaults()
 	isStopping.Store(true)
 	clients.Wait()
-	plainFileCount := checkFinalState()
+	featureCounts := map[string]float64{"files with the marker of unencrypted bodies": float64(checkFinalState()), "rotations of the master key": 0}
+	if id := getStatus().MasterKeyID; id != "" && id != firstMasterKeyID {
+		featureCounts["rotations of the master key"] = 1
+	}
 	var checks sync.WaitGroup
 	checks.Go(checkRecord)
 	checkReclamation()
 	removeCluster()
-	checkAuditLogs()
+	featureCounts["audit lines of lifecycle rules"] = float64(checkAuditLogs())
 	checks.Wait()
 	closeRecord()
 	summarizeLogs()
-	featureCounts := observedMetrics.getTotals()
-	featureCounts["files with the marker of unencrypted bodies"] = float64(plainFileCount)
+	maps.Copy(featureCounts, observedMetrics.getTotals())
 	for kind := range faultKinds {
 		featureCounts["episodes of "+kind] = float64(countEpisodes(kind))
 	}

@@ -49,6 +49,7 @@ var (
 	promisePolicy          = declarePromise("a change of a policy holds on every node")
 	promiseGrants          = declarePromise("a change of grants holds on every node")
 	promiseRevocation      = declarePromise("a revoked key and its sessions are refused")
+	promiseKeyExpiry       = declarePromise("an expired key and its sessions are refused")
 	promiseSession         = declarePromise("a session stays within its policy")
 	promiseWebIdentity     = declarePromise("only a valid web identity gets its role")
 	promiseAudit           = declarePromise("changes and refusals are in the audit log")

@@ -71,17 +71,20 @@ func sampleUsage(expected bucketUsage) bool {
 
 func runQuotaRound(bucket string) {
 	expected := bucketUsage{Name: bucket[1:], Objects: 5 + rand.IntN(20)}
-	setQuota := func(objectCount int) bool {
-		return chooseNode().callAdmin("PUT", "/v1/buckets"+bucket+"/quota", map[string]int{"objects": objectCount}, nil, 15) == nil
+	expected.Bytes = expected.Objects * (expected.Objects + 1) / 2
+	unit := chooseKind("objects bytes")
+	quota := map[string]int{"objects": expected.Objects, "bytes": expected.Bytes}[unit]
+	setQuota := func(value int) bool {
+		return chooseNode().callAdmin("PUT", "/v1/buckets"+bucket+"/quota", map[string]int{unit: value}, nil, 15) == nil
 	}
 	overwrite := func(n *node) response {
 		return sendRequest(n, request{method: "PUT", path: bucket + "/0", body: []byte("0")})
 	}
-	if !setQuota(expected.Objects) {
+	if !setQuota(quota) {
 		return
 	}
 	for index := range expected.Objects {
-		if expected.Bytes += index + 1; !promiseQuota.verifyStatus("upload below the quota", sendSimpleRequest("PUT", fmt.Sprint(bucket, "/", index), fmt.Sprintf("%0*d", index+1, 0), nil), 200) {
+		if !promiseQuota.verifyStatus("upload below the quota", sendSimpleRequest("PUT", fmt.Sprint(bucket, "/", index), fmt.Sprintf("%0*d", index+1, 0), nil), 200) {
 			return
 		}
 	}
@@ -97,7 +100,7 @@ func runQuotaRound(bucket string) {
 	})
 	quotaProbes = append(quotaProbes, probes...)
 	promiseQuota.verifyStatus("delete at the quota", sendSimpleRequest("DELETE", bucket+"/absent", "", nil), 204)
-	if setQuota(rand.IntN(2) * (expected.Objects + 1)) {
+	if setQuota(rand.IntN(2) * (quota + 1)) {
 		runConcurrently(nodes, len(nodes), func(n *node) { promiseQuota.verifyStatus("upload after the quota was raised", overwrite(n), 200) })
 	}
 }

@@ -40,7 +40,7 @@ func changeKeys(prefix string, methods ...string) []listedVersion {
 		input := request{method: method, path: fmt.Sprint(versionedBucket, "/", prefix, index), headers: map[string]string{}}
 		if method == "PUT" {
 			created, parts := createContent(chooseSize("versioned"), false)
-			input.body = parts[0]
+			input.body, input.headers = parts[0], createAttributes(created.id)
 			created.requestEncryption(input.headers)
 		}
 		if method != "" && !sendRequest(chooseNode(), input).isSuccess() {
@@ -86,7 +86,11 @@ func runRestoreRound() {
 		for _, listed := range round.After {
 			if listed.IsLatest && !listed.isMarker() {
 				expected := findContent(listed.Key, listed.ETag)
-				promiseRestore.verifyBody("restored object", sendSimpleRequest("GET", versionedBucket+"/"+listed.Key, "", nil), generateBody(expected.id, expected.size))
+				if answer := sendSimpleRequest("GET", versionedBucket+"/"+listed.Key, "", nil); promiseRestore.verifyBody("restored object", answer, generateBody(expected.id, expected.size)) {
+					promiseRestore.verify(answer.headers.Get("x-amz-meta-id") == fmt.Sprint(expected.id), "%v has the metadata of another version", answer)
+					expected.verifyAnswer(answer, 0, expected.size)
+					verifyStorageClass(answer, expected.id)
+				}
 			}
 		}
 		return

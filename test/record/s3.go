@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/md5"
@@ -32,12 +33,12 @@ var (
 )
 
 type request struct {
-	method, path string
-	query        url.Values
-	headers      map[string]string
-	body         []byte
-	key          *accessKey
-	isSTS        bool
+	method, path       string
+	query              url.Values
+	headers            map[string]string
+	body               []byte
+	key                *accessKey
+	isSTS, isPresigned bool
 	// isTruncated ends the connection after half of body.
 	isTruncated bool
 	// readDelaySeconds is the time between the response's headers and the first read of its body.
@@ -69,30 +70,50 @@ func computeHMAC(key []byte, text string) []byte {
 	return mac.Sum(nil)
 }
 
-func sendRequest(target *node, input request) (output response) {
-	key, host, timestamp := defaultKey, target.getAddress(s3PortOffset), time.Now().UTC().Format("20060102T150405Z")
-	if input.key != nil {
-		key = *input.key
-	}
+// signRequest returns the query and the headers of input, of which one has the signature.
+func signRequest(host string, input request) (query string, headers map[string]string) {
+	key, timestamp := cmp.Or(input.key, &defaultKey), time.Now().UTC().Format("20060102T150405Z")
 	service, payloadHash := "s3", "UNSIGNED-PAYLOAD"
 	if input.isSTS {
 		service, payloadHash = "sts", fmt.Sprintf("%x", sha256.Sum256(input.body))
 	}
-	headers := map[string]string{"host": host, "x-amz-content-sha256": payloadHash, "x-amz-date": timestamp}
-	if key.sessionToken != "" {
-		headers["x-amz-security-token"] = key.sessionToken
-	}
+	scope, parameters := timestamp[:8]+"/us-east-1/"+service+"/aws4_request", url.Values{}
+	headers = map[string]string{"host": host}
 	maps.Copy(headers, input.headers)
-	names, query := slices.Sorted(maps.Keys(headers)), input.query.Encode()
+	maps.Copy(parameters, input.query)
+	setField := func(name, value string) { headers[strings.ToLower(name)] = value }
+	if input.isPresigned {
+		setField = parameters.Set
+		setField("X-Amz-Algorithm", "AWS4-HMAC-SHA256")
+		setField("X-Amz-Credential", key.ID+"/"+scope)
+		setField("X-Amz-Expires", "3600")
+		setField("X-Amz-SignedHeaders", strings.Join(slices.Sorted(maps.Keys(headers)), ";"))
+	} else {
+		setField("X-Amz-Content-Sha256", payloadHash)
+	}
+	if setField("X-Amz-Date", timestamp); key.sessionToken != "" {
+		setField("X-Amz-Security-Token", key.sessionToken)
+	}
+	names, query := slices.Sorted(maps.Keys(headers)), parameters.Encode()
 	canonical := input.method + "\n" + input.path + "\n" + query + "\n"
 	for _, name := range names {
 		canonical += name + ":" + headers[name] + "\n"
 	}
 	canonical += "\n" + strings.Join(names, ";") + "\n" + payloadHash
-	scope, digest := timestamp[:8]+"/us-east-1/"+service+"/aws4_request", []byte("AWS4"+key.Secret)
+	digest := []byte("AWS4" + key.Secret)
 	for _, text := range append(strings.Split(scope, "/"), fmt.Sprintf("AWS4-HMAC-SHA256\n%s\n%s\n%x", timestamp, scope, sha256.Sum256([]byte(canonical)))) {
 		digest = computeHMAC(digest, text)
 	}
+	if input.isPresigned {
+		return query + "&X-Amz-Signature=" + hex.EncodeToString(digest), headers
+	}
+	headers["authorization"] = "AWS4-HMAC-SHA256 Credential=" + key.ID + "/" + scope + ", SignedHeaders=" + strings.Join(names, ";") + ", Signature=" + hex.EncodeToString(digest)
+	return query, headers
+}
+
+func sendRequest(target *node, input request) (output response) {
+	host := target.getAddress(s3PortOffset)
+	query, headers := signRequest(host, input)
 	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(40+input.readDelaySeconds)*time.Second)
 	defer cancel()
 	var body io.Reader = bytes.NewReader(input.body)
@@ -104,7 +125,6 @@ func sendRequest(target *node, input request) (output response) {
 	for name, value := range headers {
 		message.Header.Set(name, value)
 	}
-	message.Header.Set("Authorization", "AWS4-HMAC-SHA256 Credential="+key.ID+"/"+scope+", SignedHeaders="+strings.Join(names, ";")+", Signature="+hex.EncodeToString(digest))
 	output.path, output.nodeAddress, output.start = input.path, host, getTime()
 	answer, err := transport.RoundTrip(message)
 	output.end = getTime()

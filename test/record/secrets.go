@@ -29,6 +29,12 @@ func writeRunFile(name string, data []byte) (path string) {
 	return path
 }
 
+// rotateMasterKey appends a key, which comes into use once every node has restarted.
+func rotateMasterKey() {
+	lines := base64.StdEncoding.EncodeToString(masterKey) + "\n" + base64.StdEncoding.EncodeToString([]byte(rand.Text() + rand.Text())[:32]) + "\n"
+	requireSuccess(os.Rename(writeRunFile("master.key.new", []byte(lines)), filepath.Join(*runDirectory, "master.key")))
+}
+
 // writeSecretFiles creates master.key, tls.crt and tls.key, and makes transport trust the certificate.
 func writeSecretFiles() {
 	writeRunFile("master.key", []byte(base64.StdEncoding.EncodeToString(masterKey)+"\n"))

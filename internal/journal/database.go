@@ -24,6 +24,9 @@ const (
 	databaseDirectory     = "state"
 	// closingBit is set in database.userCount once no new user is admitted.
 	closingBit = 1 << 40
+	// Level 0 is compacted once compactionSublevelCount flushes overlap. That rewrites the level below it however small they
+	// are, and each split flushes (journal/decisions/journal-batching.md).
+	compactionSublevelCount = 6
 )
 
 // database is the store's Pebble instance. It has no write-ahead log: a write is durable after a
@@ -51,7 +54,7 @@ func openDatabase(config *Config, onFailure func(error)) (*database, error) {
 		MaxOpenFiles:                config.MaxOpenFiles / 2,
 		MemTableSize:                uint64(config.MemtableBytes),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       2 * compactionSublevelCount,
 		L0StopWritesThreshold:       100,
 		LBaseMaxBytes:               256 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },

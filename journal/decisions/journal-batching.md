@@ -60,3 +60,18 @@ one, and compaction rewrote ascending keys. The first fix, which is the one in t
 wherever the table or the first key byte changed. The CPU time of the package's tests rose to 123 s,
 which is how its flaw was found: a range deletion is cut at each boundary too, so deleting one shard wrote
 up to 2,048 files. With four fixed boundaries the tests take 47 s.
+
+## Compactions after splits
+
+Nine nodes that took twelve buckets in turn spent 10% and 23% of their CPU in Pebble's compactions, in one second of each of two runs. Their log showed why. Each split
+flushes the memtable, and Pebble compacted level 0 whenever two flushes overlapped. So about 100 KB of new rows rewrote the whole level below: 4 MB there, and up to 256 MiB.
+
+Nine nodes on four shared cores took six buckets of 100 B objects, with 20 GETs for 8 PUTs and `--shard-split-load 5000`, which made about 50 shards in 26 s. Two values are two runs.
+
+| overlapping flushes before a compaction | one node's flushes, MB | its compactions, MB | compactions, share of all CPU | Pebble's point reads, share |
+|---|---|---|---|---|
+| 2, Pebble's default | 8; 9 | 68; 72 | 13.8%; 13.6% | 7.0%; 6.1% |
+| 4 | 10 | 43 | 8.2% | 9.3% |
+| **6** | 9; 9 | 22; 24 | 5.0%; 4.8% | 9.3%; 6.7% |
+
+The price is up to four more files for a read or a listing to consult. A point read skips them by their Bloom filters. The cost for listings alone was not measured.

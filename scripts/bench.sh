@@ -56,7 +56,8 @@ stop_command=()
 
 # start_cluster TARGET
 start_cluster() {
-  local words variables=()
+  # `tyto dev` writes an audit log, which `tyto server` and the other services do not by default.
+  local words variables=(TYTO_AUDIT_LOG=)
   read -ra words <<<"$1"
   while [[ ${words[0]} == *=* ]]; do
     variables+=("${words[0]}")

@@ -31,10 +31,11 @@ type ClosureAuthorizer = metadataclient.ClosureAuthorizer
 type BucketPolicy struct {
 	// Text is empty if the bucket has no policy. It must not be modified.
 	Text []byte
-	// CORS is that of BucketSettings. It is here because it is confirmed with the policy.
-	CORS      []byte
-	HasBucket bool
-	source    *metadata.Bucket
+	// CORS and BlocksPublicACLs are from BucketSettings. They are here because they are confirmed with the policy.
+	CORS             []byte
+	BlocksPublicACLs bool
+	HasBucket        bool
+	source           *metadata.Bucket
 }
 
 func toBucketPolicy(bucket *metadata.Bucket, err error) (BucketPolicy, error) {
@@ -45,7 +46,7 @@ func toBucketPolicy(bucket *metadata.Bucket, err error) (BucketPolicy, error) {
 	if err == nil {
 		err = bucket.DecodeConfiguration(&configuration)
 	}
-	return BucketPolicy{Text: configuration.Policy, CORS: configuration.Cors, HasBucket: true, source: bucket}, translateError(err)
+	return BucketPolicy{Text: configuration.Policy, CORS: configuration.Cors, BlocksPublicACLs: configuration.BlocksPublicAcls, HasBucket: true, source: bucket}, translateError(err)
 }
 
 // ResolveBucketPolicy implements BucketPolicies.

@@ -77,6 +77,17 @@ func (s *Service) findExpiration(bucketName, key string, version *metadata.Objec
 	return deadline
 }
 
+// describeUpload adds the expiration to toUpload, under the rules that findExpiration uses.
+func (s *Service) describeUpload(bucketName, key string, record *metadata.Upload) Upload {
+	upload := toUpload(key, record)
+	if bucket := s.metadata.FindCachedBucket(bucketName); bucket != nil {
+		if policy := s.findPolicy(bucket); policy != nil {
+			upload.Expiration, _ = policy.FindDeadline(lifecycle.IncompleteUpload, &lifecycle.Candidate{Key: key, StartTime: record.CreatedTime})
+		}
+	}
+	return upload
+}
+
 // findPolicy returns nil unless bucket has valid rules.
 func (s *Service) findPolicy(bucket *metadata.Bucket) *lifecycle.Policy {
 	var stored metadata.BucketConfiguration

@@ -268,6 +268,8 @@ type Upload struct {
 	Encryption        EncryptionMode
 	// StorageClass is empty for STANDARD.
 	StorageClass string
+	// Expiration is zero unless a rule aborts the upload. ListUploads does not set it.
+	Expiration lifecycle.Deadline
 }
 
 // UploadName names a multipart upload in a request.

@@ -1,9 +1,12 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/xml"
 	"net/http"
 	"slices"
+
+	"github.com/tyto-store/tyto/internal/object"
 )
 
 const (
@@ -12,6 +15,11 @@ const (
 
 	ownerACL = ownerElement + `<AccessControlList><Grant><Grantee xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="CanonicalUser">` +
 		ownerFields + "</Grantee><Permission>FULL_CONTROL</Permission></Grant></AccessControlList>"
+)
+
+var (
+	privateACLs = []string{"private", "bucket-owner-read", "bucket-owner-full-control"}
+	publicACLs  = []string{"public-read", "public-read-write", "authenticated-read"}
 )
 
 // All buckets and objects have one owner, who has full control. An ACL is accepted only if it says just that.
@@ -25,7 +33,7 @@ func init() {
 				{name: "PutBucketAcl", action: "s3:PutBucketAcl", resource: resourceBucket, method: "PUT", selector: "acl", handle: (*call).putACL},
 			}),
 		headers: []headerRule{
-			{names: []string{cannedACLHeader}, values: []string{"private", "bucket-owner-read", "bucket-owner-full-control"}},
+			{names: []string{cannedACLHeader}, values: privateACLs, check: checkOneOf(slices.Concat(privateACLs, publicACLs, []string{"aws-exec-read", "log-delivery-write"}))},
 			{names: []string{fullControlHeader}, values: []string{"id=" + ownerID, `id="` + ownerID + `"`}},
 			{names: []string{expectedOwnerHeader}},
 			{names: []string{expectedSourceOwnerHeader}, isAllowed: hasCopySource},
@@ -55,8 +63,17 @@ type userElement struct {
 	ID, DisplayName, EmailAddress, URI leafElement[string]
 }
 
-func (u *userElement) isOwner() bool {
-	return u.ID.value == ownerID && u.EmailAddress.value == "" && u.URI.value == ""
+// checkIsOwner refuses a group. No other user exists.
+func (u *userElement) checkIsOwner() error {
+	switch {
+	case u.URI.value != "":
+		return newNotImplementedError("An ACL for a group")
+	case u.EmailAddress.value != "":
+		return newError("UnresolvableGrantByEmailAddress", "No user has an email address; the only user has the ID %q.", ownerID)
+	case u.ID.value != ownerID:
+		return object.NewArgumentError("CanonicalUser/ID", u.ID.value, "The ACL names the user %.64q; the only user is %q. Use a bucket policy for access keys.", u.ID.value, ownerID)
+	}
+	return nil
 }
 
 func checkACLDocument(data []byte) error {
@@ -76,13 +93,16 @@ func checkACLDocument(data []byte) error {
 	if err := unmarshalDocument(data, maxSmallDocumentEntries, &request); err != nil {
 		return err
 	}
-	isOnlyOwner, hasFullControl := request.Owner == nil || request.Owner.isOwner(), false
+	var err error
+	if request.Owner != nil {
+		err = request.Owner.checkIsOwner()
+	}
+	hasFullControl := false
 	for _, grant := range request.List.Grants {
-		isOnlyOwner = isOnlyOwner && grant.Grantee.isOwner()
-		hasFullControl = hasFullControl || grant.Permission.value == "FULL_CONTROL"
+		err, hasFullControl = cmp.Or(err, grant.Grantee.checkIsOwner()), hasFullControl || grant.Permission.value == "FULL_CONTROL"
 	}
-	if !isOnlyOwner || !hasFullControl {
-		return newNotImplementedError("An ACL other than FULL_CONTROL for the owner %q alone", ownerID)
+	if err == nil && !hasFullControl {
+		return newNotImplementedError("An ACL without FULL_CONTROL for the owner")
 	}
-	return nil
+	return err
 }

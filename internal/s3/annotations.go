@@ -1,7 +1,5 @@
 package s3
 
-import "github.com/tyto-store/tyto/internal/object"
-
 const annotationDirectiveHeader = "x-amz-object-annotation-directive"
 
 // No object has annotations, so a copy can both copy and exclude them. The AWS CLI asks for one or the other.
@@ -13,13 +11,6 @@ func init() {
 	})
 	registerFeature(feature{
 		operations: list,
-		headers:    []headerRule{{names: []string{annotationDirectiveHeader}, isAllowed: allowOperations("CopyObject"), check: checkAnnotationDirective}},
+		headers:    []headerRule{{names: []string{annotationDirectiveHeader}, isAllowed: allowOperations("CopyObject"), check: checkOneOf([]string{"COPY", "EXCLUDE"})}},
 	})
-}
-
-func checkAnnotationDirective(_ *operation, name, value string) error {
-	if value != "" && value != "COPY" && value != "EXCLUDE" {
-		return object.NewArgumentError(name, value, "%s is %q; expected COPY or EXCLUDE.", name, value)
-	}
-	return nil
 }

@@ -23,6 +23,7 @@ func init() {
 			{name: "GetBucketLocation", action: "s3:GetBucketLocation", resource: resourceBucket, method: "GET", selector: "location", handle: (*call).getBucketLocation},
 			{name: "ListBuckets", action: "s3:ListAllMyBuckets", resource: resourceService, method: "GET", parameters: []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, handle: (*call).listBuckets},
 		},
+		headers: []headerRule{{names: []string{"x-amz-bucket-namespace"}, isAllowed: allowOperations("CreateBucket"), values: []string{"global"}}},
 	})
 }
 
@@ -104,6 +105,7 @@ func (c *call) headBucket() error {
 		return err
 	}
 	c.exchange.AddHeader("x-amz-bucket-region", c.server.config.Region)
+	c.exchange.AddHeader("x-amz-access-point-alias", "false")
 	return c.respond(http.StatusOK, nil)
 }
 

@@ -122,6 +122,9 @@ func (c *call) dispatch() (err error) {
 	if err := c.admit(); err != nil {
 		return err
 	}
+	if err := c.checkHeaders(); err != nil {
+		return c.refuseHeaders(err)
+	}
 	if err := c.authorize(); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/xml"
 	"net/http"
+	"strings"
 
 	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/object"
@@ -36,6 +37,7 @@ func init() {
 	const putAction = "s3:PutEncryptionConfiguration"
 	storesBytes := func(o *operation) bool { return o.resource == resourceObject && o.action == "s3:PutObject" }
 	readsBytes := allowOperations("GetObject", "HeadObject", "GetObjectAttributes")
+	checkAlgorithm := checkOneOf([]string{encryptionAlgorithm, "aws:kms", "aws:kms:dsse", "aws:fsx"})
 	registerFeature(feature{
 		operations: []*operation{
 			{name: "GetBucketEncryption", action: "s3:GetEncryptionConfiguration", resource: resourceBucket, method: "GET", selector: "encryption", handle: (*call).getBucketEncryption},
@@ -47,7 +49,7 @@ func init() {
 				if value != "" && readsBytes(selected) {
 					return object.NewArgumentError(name, value, "%s is only valid in a write.", name)
 				}
-				return nil
+				return checkAlgorithm(selected, name, value)
 			}},
 			// Bucket keys concern only SSE-KMS.
 			{names: []string{bucketKeyHeader}, isAllowed: storesBytes, values: []string{"false", "true"}},
@@ -86,10 +88,22 @@ func (c *call) parseCustomerKey(names *customerKeyHeaders) (*encryption.Secret, 
 // parseEncryption returns what a write asks for.
 func (c *call) parseEncryption() (requested object.Encryption, err error) {
 	requested.UsesMasterKey = c.joinHeader(encryptionHeader) != ""
-	if requested.CustomerKey, err = c.parseCustomerKey(&targetKeyHeaders); err == nil && requested.UsesMasterKey && requested.CustomerKey != nil {
-		err = newError("InvalidArgument", "A request cannot have both %s and a customer's encryption key.", encryptionHeader)
+	if requested.CustomerKey, err = c.parseCustomerKey(&targetKeyHeaders); err == nil && requested.UsesMasterKey {
+		err = c.checkEncryptionConflict()
 	}
 	return requested, err
+}
+
+// checkEncryptionConflict refuses the headers of a write that contradict each other, whether or not their features are built.
+func (c *call) checkEncryptionConflict() error {
+	const kmsKeyHeader = encryptionHeader + "-aws-kms-key-id"
+	switch algorithm := c.joinHeader(encryptionHeader); {
+	case algorithm != "" && c.joinHeader(targetKeyHeaders.key) != "":
+		return newError("InvalidArgument", "A request cannot have both %s and a customer's encryption key.", encryptionHeader)
+	case c.joinHeader(kmsKeyHeader) != "" && !strings.HasPrefix(algorithm, "aws:kms"):
+		return newError("InvalidArgument", "%s is only valid with SSE-KMS, which is not implemented.", kmsKeyHeader)
+	}
+	return nil
 }
 
 // addEncryptionHeaders adds nothing after a long copy has sent its headers.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/tyto-store/tyto/internal/object"
 )
 
 const (
@@ -84,6 +86,16 @@ func findHeaderRule(name string) *headerRule {
 // allowOperations returns a headerRule.isAllowed for the operations with these names.
 func allowOperations(names ...string) func(*operation) bool {
 	return func(candidate *operation) bool { return slices.Contains(names, candidate.name) }
+}
+
+// checkOneOf returns a headerRule.check for a header that has only these values in S3.
+func checkOneOf(values []string) func(*operation, string, string) error {
+	return func(_ *operation, name, value string) error {
+		if value != "" && !slices.Contains(values, value) {
+			return object.NewArgumentError(name, value, "%s is %q; expected one of %v.", name, value, values)
+		}
+		return nil
+	}
 }
 
 // checkHeaders refuses each header that asks for a feature that is not built, and each malformed value.

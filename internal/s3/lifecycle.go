@@ -84,3 +84,12 @@ func (c *call) addExpirationHeader(deadline lifecycle.Deadline) {
 	c.scratch = append(append(append(c.scratch, `", rule-id="`...), url.PathEscape(deadline.RuleID)...), '"')
 	c.exchange.AddHeaderBytes("x-amz-expiration", c.scratch)
 }
+
+// addAbortHeaders says when a rule aborts an upload. It uses c.scratch.
+func (c *call) addAbortHeaders(deadline lifecycle.Deadline) {
+	if deadline.RuleID != "" && deadline.Time <= maxHTTPDate {
+		c.scratch = httpserver.AppendDate(c.scratch[:0], time.UnixMilli(deadline.Time))
+		c.exchange.AddHeaderBytes("x-amz-abort-date", c.scratch)
+		c.exchange.AddHeader("x-amz-abort-rule-id", deadline.RuleID)
+	}
+}

@@ -63,6 +63,7 @@ func (c *call) createUpload() (err error) {
 		return err
 	}
 	c.addEncryptionHeaders(upload.Encryption)
+	c.addAbortHeaders(upload.Expiration)
 	c.addOptionalHeader("x-amz-checksum-algorithm", upload.ChecksumAlgorithm.String())
 	c.addOptionalHeader("x-amz-checksum-type", upload.ChecksumType.String())
 	const root = "InitiateMultipartUploadResult"
@@ -222,6 +223,7 @@ func (c *call) listParts() error {
 	if err != nil {
 		return err
 	}
+	c.addAbortHeaders(output.Upload.Expiration)
 	const root = "ListPartsResult"
 	result := c.startResult(root).text("Bucket", c.bucket).text("Key", c.key).uploadDetails(&output.Upload)
 	return c.respondResult(root, result.partList(page, output.PartList, true))

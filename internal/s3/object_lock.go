@@ -8,8 +8,14 @@ func init() {
 	registerFeature(feature{
 		operations: append(
 			listProbeOperations(resourceObject,
-				probe{name: "GetObjectLegalHold", action: "s3:GetObjectLegalHold", selector: "legal-hold", absenceErr: errNoObjectLock},
-				probe{name: "GetObjectRetention", action: "s3:GetObjectRetention", selector: "retention", absenceErr: errNoObjectLock},
+				probe{
+					name: "GetObjectLegalHold", action: "s3:GetObjectLegalHold", selector: "legal-hold", absenceErr: errNoObjectLock,
+					change: change{"PutObjectLegalHold", "PUT", "s3:PutObjectLegalHold"},
+				},
+				probe{
+					name: "GetObjectRetention", action: "s3:GetObjectRetention", selector: "retention", absenceErr: errNoObjectLock,
+					change: change{"PutObjectRetention", "PUT", "s3:PutObjectRetention"},
+				},
 			),
 			listProbeOperations(resourceBucket,
 				probe{name: "GetObjectLockConfiguration", action: "s3:GetBucketObjectLockConfiguration", selector: "object-lock", absenceErr: newAbsenceError("ObjectLockConfigurationNotFoundError", "object lock configuration")},

@@ -44,6 +44,8 @@ type permissions struct {
 	// buckets has the target, and the source of a copy.
 	buckets []checkedBucket
 	allowed []access.Request
+	// needsCurrentPolicy is set for a request that will reach no shard.
+	needsCurrentPolicy bool
 	// revealsNothing is set for a response that no policy protects, which need not wait for the current one.
 	revealsNothing bool
 	// err is set once the permissions could not be confirmed. It ends the call, whatever the handler does with it.
@@ -108,6 +110,22 @@ func (c *call) authorize() (err error) {
 	return cmp.Or(err, c.checkExpectedOwners())
 }
 
+// refuseHeaders returns err, unless the bucket forbids the request. As in S3, a policy or a public access block then
+// answers with AccessDenied, so a client that tests such a guard sees it work, and the audit log has the attempt.
+func (c *call) refuseHeaders(err error) error {
+	c.permissions.needsCurrentPolicy = true
+	if denial := c.authorize(); denial != nil {
+		return denial
+	}
+	if bucket := c.permissions.findBucket(c.bucket); bucket.stored.BlocksPublicACLs && slices.Contains(publicACLs, c.getHeader(cannedACLHeader)) {
+		return newError("AccessDenied", "The ACL is public, and the public access block of the bucket has BlockPublicAcls.")
+	}
+	if c.operation.action == access.PutObject {
+		return cmp.Or(c.checkEncryptionConflict(), err)
+	}
+	return err
+}
+
 // authorizeObject checks an object that a header or the body names. versionID may be empty.
 func (c *call) authorizeObject(action access.Action, bucket, key, versionID string) error {
 	return c.requirePermission(access.Request{Action: action.SelectForVersion(versionID), Bucket: bucket, Key: key, VersionID: versionID})
@@ -128,7 +146,7 @@ func (c *call) requireInBucket(name string, isAllowed func(*checkedBucket) bool)
 	if bucket == nil {
 		p.buckets = append(p.buckets, checkedBucket{name: name, isCurrent: name == ""})
 		if bucket = &p.buckets[len(p.buckets)-1]; name != "" {
-			c.loadPolicy(bucket, c.operation.changesBucket())
+			c.loadPolicy(bucket, p.needsCurrentPolicy || c.operation.changesBucket())
 		}
 	}
 	if p.err == nil && isAllowed(bucket) {

@@ -224,3 +224,12 @@ func TestAuditLogHasChangesAndRefusalsAndOptionallyReads(t *testing.T) {
 		require.NotContains(t, output.String(), "ty1")
 	}
 }
+
+func TestDenialPrecedesTheRefusalOfAHeader(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, Config{Objects: &recordingStore{}})
+	request := validRequests["PutObject"].withHeaders("x-amz-acl: public-read")
+	require.Equal(t, "NotImplemented", server.send(request).code)
+	server.putPolicy(formatStatement("Deny", "PutObject", "lake/*", `"StringLike": {"s3:x-amz-acl": "public*"}`))
+	require.Equal(t, "AccessDenied", server.send(request).code)
+}

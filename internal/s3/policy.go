@@ -17,6 +17,8 @@ func init() {
 			{name: "DeleteBucketPolicy", action: "s3:DeleteBucketPolicy", resource: resourceBucket, method: "DELETE", selector: "policy", handle: (*call).deleteBucketPolicy},
 			{name: "GetBucketPolicyStatus", action: "s3:GetBucketPolicyStatus", resource: resourceBucket, method: "GET", selector: "policyStatus", handle: (*call).getBucketPolicyStatus},
 		},
+		// No policy can lock out an unrestricted key, so this header permits nothing more.
+		headers:      []headerRule{{names: []string{"x-amz-confirm-remove-self-bucket-access"}, isAllowed: allowOperations("PutBucketPolicy")}},
 		statusByCode: map[string]int{"NoSuchBucketPolicy": http.StatusNotFound},
 	})
 }

@@ -26,7 +26,7 @@ type probe struct {
 	change change
 }
 
-// change is a PUT that succeeds if its document equals the probe's, or the DELETE of an absent setting. Neither has an effect.
+// change is a PUT that succeeds only if its document equals the probe's, or the DELETE of an absent setting. Neither has an effect.
 type change struct {
 	name, method string
 	action       access.Action
@@ -84,6 +84,7 @@ func init() {
 				change: change{"DeleteBucketMetricsConfiguration", "DELETE", "s3:PutMetricsConfiguration"},
 			},
 		),
+		headers: []headerRule{{names: []string{"x-amz-skip-destination-validation"}, isAllowed: allowOperations("PutBucketNotificationConfiguration")}},
 		statusByCode: map[string]int{
 			"NoSuchConfiguration":                   http.StatusNotFound,
 			"NoSuchWebsiteConfiguration":            http.StatusNotFound,
@@ -132,6 +133,8 @@ func (p *probe) serveChange(c *call) error {
 		return cmp.Or(c.checkTargetExists(), p.newUnknownIDError(c))
 	} else if p.change.method == http.MethodDelete {
 		return c.respondIfTargetExists(http.StatusNoContent)
+	} else if p.absenceErr != nil {
+		return p.serveCall(c)
 	}
 	var request struct {
 		XMLName  xml.Name
@@ -147,7 +150,7 @@ func (p *probe) serveChange(c *call) error {
 		content = content.text(element.XMLName.Local, element.Value)
 	}
 	if string(content) != p.content {
-		return newNotImplementedError("A %s other than the default one", p.root)
+		return newNotImplementedError("%s with other than its default content", p.root)
 	}
 	return c.respondIfTargetExists(http.StatusOK)
 }

@@ -36,7 +36,10 @@ func TestProbesAnswerAsS3Does(t *testing.T) {
 			require.Equal(t, "NoSuchBucket", emptyServer.send(testRequest{line: line}).code, line)
 			require.Equal(t, "AccessDenied", server.send(testRequest{line: line, key: otherBucketKey}).code, line)
 			for _, method := range []string{http.MethodPut, http.MethodDelete} {
-				if _, isAccepted := neutralChanges[method+" /lake"+strings.TrimSuffix(target, "&id=a")]; !isAccepted {
+				if method == http.MethodPut && expected == "400 InvalidRequest" {
+					require.Equal(t, actual.code, server.send(testRequest{line: method + " /lake" + target}).code, target)
+					require.Len(t, store.takeCalls(), 1, target)
+				} else if _, isAccepted := neutralChanges[method+" /lake"+strings.TrimSuffix(target, "&id=a")]; !isAccepted {
 					require.Equal(t, "NotImplemented", server.send(testRequest{line: method + " /lake" + target, body: "<AccessControlPolicy/>"}).code, "%s %s", method, target)
 				}
 			}

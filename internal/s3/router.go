@@ -92,7 +92,7 @@ func compareRoutes(a, b *operation) int {
 	return 1
 }
 
-// route selects the operation, and refuses whatever the request asks for beyond it.
+// route selects the operation, and refuses the query parameters that it does not have.
 func (c *call) route() error {
 	if c.authorization.IsPresigned {
 		if err := c.moveParametersToHeaders(); err != nil {
@@ -114,10 +114,7 @@ func (c *call) route() error {
 				return err
 			}
 			c.operation = candidate
-			if err := object.CheckKeyLength(c.key); err != nil {
-				return err
-			}
-			return c.checkHeaders()
+			return object.CheckKeyLength(c.key)
 		}
 	}
 	if c.request.Method == http.MethodPost && target != resourceService {

@@ -36,15 +36,16 @@ func TestEveryOperationIsRouted(t *testing.T) {
 }
 
 func TestUnbuiltFeaturesAreRefusedOnEveryOperation(t *testing.T) {
+	objectSelectors := []string{"acl", "retention", "legal-hold"}
+	selectorsByDefaultOperation := map[string][]string{
+		"GetObject": objectSelectors, "PutObject": objectSelectors, "CreateBucket": {"acl"}, "DeleteBucket": {"website", "replication"},
+	}
 	store := &recordingStore{}
 	server := startServer(t, Config{Objects: store})
 	for name, valid := range validRequests {
 		var requests []testRequest
 		for _, parameter := range []string{"acl", "retention", "legal-hold", "website", "replication", "renameObject"} {
-			if name == "GetObject" && slices.Contains([]string{"acl", "retention", "legal-hold"}, parameter) {
-				continue // That request is a probe.
-			}
-			isOtherOperation := parameter == "acl" && (name == "PutObject" || name == "CreateBucket") || name == "DeleteBucket" && (parameter == "website" || parameter == "replication")
+			isOtherOperation := slices.Contains(selectorsByDefaultOperation[name], parameter)
 			if isOtherOperation || strings.HasSuffix(valid.line, "?"+parameter) {
 				continue
 			}
@@ -54,7 +55,7 @@ func TestUnbuiltFeaturesAreRefusedOnEveryOperation(t *testing.T) {
 		}
 		for _, header := range []string{
 			"x-amz-acl: public-read", "x-amz-grant-read: id=other", "x-amz-server-side-encryption-context: e30=",
-			"x-amz-server-side-encryption-aws-kms-key-id: KEYMATERIAL", "x-amz-object-lock-mode: COMPLIANCE",
+			"x-amz-server-side-encryption-unknown-key: KEYMATERIAL", "x-amz-object-lock-mode: COMPLIANCE",
 			"x-amz-bucket-object-lock-enabled: true", "x-amz-storage-class: GLACIER", "x-amz-write-offset-bytes: 5",
 			"x-amz-if-match-size: 5", "x-amz-checksum-sha512: AA==", "x-amz-website-redirect-location: /a",
 		} {
@@ -114,6 +115,8 @@ func TestInvalidRequestsNameTheCauseAndChangeNothing(t *testing.T) {
 			{line: "GET /?max-buckets=0"}, {line: "GET /lake/key?partNumber=0"}, {line: "GET /lake/key?attributes"},
 			{line: "PUT /lake/key?uploadId=u"}, {line: "PUT /lake/key?uploadId=u&partNumber=10001"},
 			{line: "PUT /lake/key?x-amz-meta-a=%0D%0Ab:c", isPresigned: true}, {line: "PUT /lake/key?x-amz-meta-%0A=b", isPresigned: true},
+			put.withHeaders("x-amz-acl: privat"), put.withHeaders(encryptionHeader + ": AES192"), put.withHeaders(encryptionHeader + "-aws-kms-key-id: a"),
+			put.withHeaders(encryptionHeader+": aws:kms", targetKeyHeaders.key+": a"),
 			put.withHeaders("x-amz-copy-source: lake"), put.withHeaders("x-amz-content-sha256: abc"), put.withHeaders("x-amz-tagging: a=%"),
 			validRequests["CopyObject"].withHeaders("x-amz-metadata-directive: MERGE"),
 			validRequests["CopyObject"].withHeaders("x-amz-object-annotation-directive: REPLACE"), {line: "GET /lake?list-type=2&metadata=yes"},

@@ -103,12 +103,40 @@ func checkPublicAccessBlock(f *fixture) {
 	require.True(f.t, *status.PolicyStatus.IsPublic)
 	require.Equal(f.t, "AccessDenied", getErrorCode(putPolicy("Allow")))
 	require.NoError(f.t, putPolicy("Deny"))
+	putPublicObject := func() string {
+		_, err := f.writer.PutObject(ctx, &s3.PutObjectInput{Bucket: f.bucket, Key: new("key"), ACL: types.ObjectCannedACLPublicRead})
+		return getErrorCode(err)
+	}
+	require.Equal(f.t, "AccessDenied", putPublicObject())
 
 	_, err = f.writer.DeletePublicAccessBlock(ctx, &s3.DeletePublicAccessBlockInput{Bucket: f.bucket})
 	require.NoError(f.t, err)
 	_, err = f.reader.GetPublicAccessBlock(ctx, &s3.GetPublicAccessBlockInput{Bucket: f.bucket})
 	require.Equal(f.t, "NoSuchPublicAccessBlockConfiguration", getErrorCode(err))
 	require.NoError(f.t, putPolicy("Allow"))
+	require.Equal(f.t, "NotImplemented", putPublicObject())
+	f.expectAbsent("key")
+}
+
+func checkAbortHeaders(f *fixture) {
+	ctx := f.t.Context()
+	_, err := f.writer.PutBucketLifecycleConfiguration(ctx, &s3.PutBucketLifecycleConfigurationInput{
+		Bucket: f.bucket, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{{
+			ID: new("old uploads"), Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{Prefix: new("scratch/")},
+			AbortIncompleteMultipartUpload: &types.AbortIncompleteMultipartUpload{DaysAfterInitiation: new(int32(2))},
+		}}},
+	})
+	require.NoError(f.t, err)
+	upload, err := f.writer.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new("scratch/key")})
+	require.NoError(f.t, err)
+	require.Equal(f.t, "old uploads", *upload.AbortRuleId)
+	require.WithinDuration(f.t, time.Now().Add(60*time.Hour), *upload.AbortDate, 13*time.Hour)
+	parts, err := f.reader.ListParts(ctx, &s3.ListPartsInput{Bucket: f.bucket, Key: upload.Key, UploadId: upload.UploadId})
+	require.NoError(f.t, err)
+	require.Equal(f.t, upload.AbortDate, parts.AbortDate)
+	upload, err = f.writer.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new("key")})
+	require.NoError(f.t, err)
+	require.Nil(f.t, upload.AbortDate)
 }
 
 func checkOwnershipAndACLs(f *fixture) {
@@ -144,11 +172,16 @@ func checkOwnershipAndACLs(f *fixture) {
 	}
 	ownerGrant := acl.Grants[0]
 	require.NoError(f.t, putACL(acl.Owner, ownerGrant))
+	require.Equal(f.t, "InvalidArgument", getErrorCode(putACL(&types.Owner{ID: new("other")}, ownerGrant)))
+	for expected, grantee := range map[string]*types.Grantee{
+		"InvalidArgument":                 {Type: types.TypeCanonicalUser, ID: new("other")},
+		"UnresolvableGrantByEmailAddress": {Type: types.TypeAmazonCustomerByEmail, EmailAddress: new("a@example.test")},
+	} {
+		require.Equal(f.t, expected, getErrorCode(putACL(acl.Owner, ownerGrant, types.Grant{Grantee: grantee, Permission: types.PermissionRead})))
+	}
 	for _, err := range []error{
 		putACL(acl.Owner),
-		putACL(&types.Owner{ID: new("other")}, ownerGrant),
 		putACL(acl.Owner, types.Grant{Grantee: ownerGrant.Grantee, Permission: types.PermissionRead}),
-		putACL(acl.Owner, ownerGrant, types.Grant{Grantee: &types.Grantee{Type: types.TypeCanonicalUser, ID: new("other")}, Permission: types.PermissionRead}),
 		putACL(acl.Owner, ownerGrant, types.Grant{Grantee: &types.Grantee{Type: types.TypeGroup, URI: new("AllUsers")}, Permission: types.PermissionRead}),
 	} {
 		require.Equal(f.t, "NotImplemented", getErrorCode(err))

@@ -52,6 +52,7 @@ func TestProtocol(t *testing.T) {
 		"a public access block is enforced":         checkPublicAccessBlock,
 		"only private ACLs are accepted":            checkOwnershipAndACLs,
 		"CORS follows the current rules":            checkCORS,
+		"an upload names the rule that aborts it":   checkAbortHeaders,
 		"errors have the fields of S3":              checkErrorFields,
 		"signature errors have the fields of S3":    checkSignatureErrorFields,
 	} {

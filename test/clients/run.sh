@@ -18,7 +18,10 @@ run_pytest() {
 [[ -n ${TYTO_TEST_BINARY:-} ]] || make -C ../.. build
 
 for scheme in ${TYTO_CLIENT_SCHEMES:-http https}; do
-  run_pytest clients --scheme "$scheme" --ignore test_iceberg.py --ignore test_crt.py "$@"
+  ignored=(--ignore test_iceberg.py --ignore test_crt.py)
+  # It takes over a minute, and nothing in it depends on the scheme.
+  [[ $scheme == http ]] || ignored+=(--ignore test_opentofu.py)
+  run_pytest clients --scheme "$scheme" "${ignored[@]}" "$@"
   # At exit, pyarrow waits for every thread of the AWS runtime in its process, and awscrt never ends its own.
   run_pytest clients --scheme "$scheme" test_crt.py "$@"
   run_pytest iceberg --scheme "$scheme" test_iceberg.py "$@"

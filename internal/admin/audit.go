@@ -12,7 +12,7 @@ import (
 )
 
 // polledPaths are those that the console and the commands request repeatedly.
-var polledPaths = []string{"/v1/status", "/v1/traffic", clusterPath}
+var polledPaths = []string{"/v1/status", "/v1/traffic", "/v1/buckets", clusterPath}
 
 type eventKey struct{}
 

@@ -37,7 +37,11 @@ func requirePassword(token string, handlerByUser map[string]http.Handler) http.H
 		next := handlerByUser[user]
 		if next == nil || !hmac.Equal([]byte(password), []byte(deriveUserPassword(token, user))) {
 			writer.Header().Set("WWW-Authenticate", `Basic realm="tyto"`)
-			http.Error(writer, "the admin password is missing or belongs to another join token", http.StatusUnauthorized)
+			message := "the user or the password is wrong: sign in with those that 'tyto console' prints"
+			if user == UserName {
+				message = "the admin password is wrong or belongs to another join token"
+			}
+			http.Error(writer, message, http.StatusUnauthorized)
 			return
 		}
 		if markAuthenticated(request) {

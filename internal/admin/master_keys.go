@@ -29,9 +29,9 @@ func (s *Status) addMasterKeys(snapshot *topology.Snapshot) {
 		}
 		description := fmt.Sprintf("the --master-key-file of %s lacks master key %s", strings.Join(names, ", "), encryption.FormatKeyID(id))
 		if len(names) > 0 && id == activeID {
-			s.addProblem("%s, which is in use: requests for encrypted objects fail there", description)
+			s.addProblem(causeMissingMasterKey, "%s, which is in use: requests for encrypted objects fail there", description)
 		} else if len(names) > 0 {
-			s.Warnings = append(s.Warnings, description+", which other nodes have")
+			s.addWarning(causeDifferentMasterKeys, "%s, which other nodes have", description)
 		}
 	}
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// recoverHint follows each report of a shard without a leader.
+// recoverHint follows the list of the shards without a leader.
 const recoverHint = "if this persists and the missing voters will not return, run 'tyto recover'"
 
 // Recoverer reaches the journal stores without the controller, whose shard may be lost too.
@@ -199,7 +199,8 @@ func describeAbsentVoters(ctx context.Context, recoverer Recoverer) string {
 // tell that from being on the minority side of a partition, where a rebuild would fork the shards.
 func addAbsentVoters(ctx context.Context, backend Backend, cause error) error {
 	cause = fmt.Errorf("this node cannot reach the controller, and may be cut off from a working cluster: run 'tyto status' on the "+
-		"other nodes, and if it works there, repair the network and do not run 'tyto recover' here. As seen from this node, %w", cause)
+		"other nodes, and if it works there, repair the network. Only if it fails there too, and the missing voters will not return, "+
+		"run 'tyto recover'. As seen from this node, %w", cause)
 	if recoverer, err := backend.GetRecoverer(); err == nil && ctx.Err() == nil {
 		if description := describeAbsentVoters(ctx, recoverer); description != "" {
 			return fmt.Errorf("%w; %s", cause, description)
@@ -213,7 +214,7 @@ func (s *Status) reportAbsentVoters(ctx context.Context, recoverer Recoverer) {
 		return
 	}
 	if description := describeAbsentVoters(ctx, recoverer); description != "" {
-		s.addProblem("%s", description)
+		s.addProblem(causeNoLeader, "%s", description)
 	}
 }
 
@@ -228,7 +229,7 @@ func (s *Status) reportForkedShards(ctx context.Context, recoverer Recoverer, cl
 	}
 	survey := journal.SurveyCluster(ctx, recoverer.Transport, recoverer.View)
 	if forked := survey.ListForkedShards(); len(forked) > 0 {
-		s.addProblem("shards that two groups serve since 'tyto recover --accept-data-loss': %v (stop the nodes of one group)", forked)
+		s.addProblem(causeDivergence, "shards that two groups serve since 'tyto recover --accept-data-loss': %v (stop the nodes of one group)", forked)
 	}
 }
 

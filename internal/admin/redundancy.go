@@ -55,15 +55,17 @@ func GetStatus(ctx context.Context, backend Backend) (*Status, error) {
 	status.reportForkedShards(ctx, recoverer, reports.Map)
 	summary, err := getSummary(ctx, backend, reports)
 	if err != nil {
-		status.Problems = append(status.Problems, strings.Split(err.Error(), "\n")...)
+		for line := range strings.SplitSeq(err.Error(), "\n") {
+			status.addProblem(causePendingChecks, "%s", line)
+		}
 	} else if summary.MapVersion < reports.Map.Version {
-		status.addProblem("the extents have not been compared with the latest map yet")
+		status.addProblem(causePendingChecks, "the extents have not been compared with the latest map yet")
 	}
 	status.addRedundancy(summary)
 	if summary.EncodingBacklogBytes > 0 && extent.GetFragmentsPerZone(topology.NewSnapshot(reports.Map)) == 0 {
-		status.Warnings = append(status.Warnings, "data keeps five copies, because erasure coding needs three separate disks on two or more nodes in each zone")
+		status.addWarning(causeNoErasureCoding, "data keeps five copies, because erasure coding needs three separate disks on two or more nodes in each zone")
 	}
-	status.checkSpace(topology.NewSnapshot(reports.Map))
+	status.checkWritableZones(topology.NewSnapshot(reports.Map), func(node topology.NodeID) bool { return reports.Heartbeats[node] != nil })
 	status.Healthy = len(status.Problems) == 0
 	return status, nil
 }
@@ -92,44 +94,28 @@ func (s *Status) addRedundancy(summary *repair.Summary) {
 		s.Redundancy.RebalanceBytesPerSecond = summary.BytesPerSecond
 	}
 	if summary.UnrecoverableCount > 0 {
-		s.addProblem("%d extents have a block that is missing or damaged in every copy", summary.UnrecoverableCount)
+		s.addProblem(causeLostData, "%s a block that is missing or damaged in every copy", formatCount(summary.UnrecoverableCount, "extent has", "extents have"))
+	} else if counts := summary.BytesByCopyCount; len(counts) > 0 && counts[0] > 0 {
+		s.Findings.addDetail(causeUnreachableData, "reads of %s fail", humanize.IBytes(counts[0]))
 	}
 	if summary.UnderReplicatedBytes > 0 {
-		s.addProblem("%s have fewer than %d well-placed copies", humanize.IBytes(summary.UnderReplicatedBytes), extent.Replicated.CopyCount)
+		s.addProblem(causeMissingCopies, "%s have fewer than %d well-placed copies", humanize.IBytes(summary.UnderReplicatedBytes), extent.Replicated.CopyCount)
 	}
 	if summary.UnknownFormatCount > 0 {
-		s.addProblem("%d extents have the format of a later release, and are not repaired: upgrade every node", summary.UnknownFormatCount)
+		s.addProblem(causeUnknownFormat, "%s not repaired: upgrade every node",
+			formatCount(summary.UnknownFormatCount, "extent has the format of a later release, and is", "extents have the format of a later release, and are"))
 	}
 	if summary.UnsealedCount > 0 {
-		s.addProblem("%d open extents have lost their writer or a copy", summary.UnsealedCount)
+		s.addProblem(causeMissingCopies, "%s writer or a copy", formatCount(summary.UnsealedCount, "open extent has lost its", "open extents have lost their"))
 	}
 	if summary.HasUncheckedRebuild {
-		s.addProblem("the records have not been compared with the extents since 'tyto recover'")
+		s.addProblem(causePendingChecks, "the records have not been compared with the extents since 'tyto recover'")
 	}
 	if summary.HasUncheckedRestart {
-		s.addProblem("the records have not been compared with the extents since all nodes restarted")
+		s.addProblem(causePendingChecks, "the records have not been compared with the extents since all nodes restarted")
 	}
 	if summary.UncheckedDiskCount > 0 {
-		s.addProblem("%d disks have not been checked since their node started", summary.UncheckedDiskCount)
-	}
-}
-
-// checkSpace reports a problem if full disks are what keeps writes from having two zones.
-func (s *Status) checkSpace(snapshot *topology.Snapshot) {
-	writableCount, hasFullDisk := 0, false
-	for _, zone := range snapshot.Zones {
-		if extent.Replicated.ChooseWriteDisks(snapshot, zone, func(_ *topology.Node, disk *topology.Disk) int {
-			if disk.State == topology.DiskState_DISK_STATE_FULL {
-				hasFullDisk = true
-				return -1
-			}
-			return 0
-		}, true) != nil {
-			writableCount++
-		}
-	}
-	if writableCount < 2 && hasFullDisk {
-		s.addProblem("the disks are full, so writes are refused: delete objects or add disks")
+		s.addProblem(causePendingChecks, "%s node started", formatCount(summary.UncheckedDiskCount, "disk has not been checked since its", "disks have not been checked since their"))
 	}
 }
 

@@ -130,7 +130,7 @@ func getReports(ctx context.Context, backend Backend) (*control.ReportsResponse,
 	}
 	reports, err := client.GetReports(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("%w (%s)", addAbsentVoters(ctx, backend, err), recoverHint)
+		return nil, addAbsentVoters(ctx, backend, err)
 	}
 	return reports, nil
 }

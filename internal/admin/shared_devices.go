@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -21,9 +20,9 @@ func (s *Status) addSharedDevices() {
 	}
 	for _, id := range slices.Sorted(maps.Keys(paths)) {
 		if names := slices.Compact(nodeNames[id]); len(names) > 1 {
-			s.Warnings = append(s.Warnings, fmt.Sprintf("nodes %s share the device %q: its failure loses the copies of all of them", strings.Join(names, ", "), id))
+			s.addWarning(causeSharedDevices, "nodes %s share the device %q: its failure loses the copies of all of them", strings.Join(names, ", "), id)
 		} else if len(paths[id]) > 1 {
-			s.Warnings = append(s.Warnings, fmt.Sprintf("the disks %q of node %s share the device %q, and count as one disk", paths[id], names[0], id))
+			s.addWarning(causeSharedDevices, "the disks %q of node %s share the device %q, and count as one disk", paths[id], names[0], id)
 		}
 	}
 }

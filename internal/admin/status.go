@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -18,11 +20,14 @@ type Status struct {
 	// Healthy is true if Problems is empty: every shard has nine live voters and every extent its copies.
 	Healthy  bool     `json:"healthy"`
 	Problems []string `json:"problems"`
+	// Findings groups the problems, the warnings and the failed components by cause, the most serious first.
+	Findings findingList `json:"findings"`
 	// MasterKeyID is that of the key which encrypts new objects, if any.
 	MasterKeyID string `json:"master_key_id,omitempty"`
 	// Warnings describe a configuration that tolerates fewer failures than its numbers of nodes and disks suggest, and wrong clocks.
 	Warnings             []string      `json:"warnings,omitempty"`
 	UnderReplicatedBytes uint64        `json:"under_replicated_bytes"`
+	Capacity             Capacity      `json:"capacity"`
 	Redundancy           Redundancy    `json:"redundancy"`
 	MapVersion           uint64        `json:"map_version"`
 	Nodes                []NodeStatus  `json:"nodes"`
@@ -48,6 +53,8 @@ type NodeStatus struct {
 	FailedJournalDisk string `json:"failed_journal_disk,omitempty"`
 	// DivergedShards are the shards whose replica on this node contradicts the committed entries of other voters.
 	DivergedShards []topology.ShardID `json:"diverged_shards,omitempty"`
+	// ClockOffsetSeconds is how far the node's clock is ahead of the median of the nodes. It is 0 up to maxClockOffset.
+	ClockOffsetSeconds int64 `json:"clock_offset_seconds,omitempty"`
 }
 
 // DiskStatus is one data disk of a node. The sizes are those of its file system.
@@ -76,9 +83,12 @@ type ShardStatus struct {
 // BuildStatus summarizes the controller's reports, which do not cover the extents.
 func BuildStatus(reports *control.ReportsResponse) *Status {
 	snapshot := topology.NewSnapshot(reports.Map)
-	status := &Status{ClusterID: snapshot.ClusterId, MapVersion: snapshot.Version, Problems: []string{}}
+	status := &Status{ClusterID: snapshot.ClusterId, MapVersion: snapshot.Version, Problems: []string{}, Findings: findingList{}}
 	if status.DeletionHold = buildDeletionHold(snapshot); snapshot.ClusterIncarnation != nil {
 		status.Incarnation = snapshot.ClusterIncarnation.Id.Format()
+	}
+	if status.DeletionHold != nil {
+		status.Findings.ensureFinding(causeDeletionHold).Action = status.DeletionHold.Description
 	}
 	for _, node := range snapshot.Nodes {
 		status.addNode(node, reports.Heartbeats[node.Id])
@@ -95,11 +105,12 @@ func BuildStatus(reports *control.ReportsResponse) *Status {
 	}
 	status.addShardProblems()
 	status.addUnreachableNodes(reports)
+	status.addDisks()
 	status.addSharedDevices()
 	status.addMasterKeys(snapshot)
 	status.addClockSkew(reports)
 	if !coversAllKeys(snapshot.Shards) {
-		status.addProblem("some keys belong to a new shard that has not had a leader yet")
+		status.addProblem(causeNoLeader, "some keys belong to a new shard that has not had a leader yet")
 	}
 	status.Healthy = len(status.Problems) == 0
 	return status
@@ -112,7 +123,7 @@ func (s *Status) addRolledBackVoters(snapshot *topology.Snapshot, listed, served
 	}
 	lost := slices.DeleteFunc(slices.Clone(listed.Voters), func(voter topology.StoreID) bool { return slices.Contains(served.Voters, voter) })
 	if len(lost) > 0 {
-		s.addProblem("shard %d was rolled back to before it had its voters on %s, which may hold the lost writes: "+
+		s.addProblem(causeDivergence, "shard %d was rolled back to before it had its voters on %s, which may hold the lost writes: "+
 			"set their journal stores aside, or stop and decommission those nodes", listed.Id, strings.Join(listNodeNames(snapshot, lost), ", "))
 	}
 }
@@ -126,7 +137,7 @@ func (s *Status) addUnreachableNodes(reports *control.ReportsResponse) {
 	}
 	for _, node := range reports.Map.Nodes {
 		if names := callerNames[node.Id]; len(names) > 0 {
-			s.addProblem("node %s is up, but %s cannot connect to %s: check its --advertise, the network and its journal disk", node.Name, strings.Join(names, ", "), node.Address)
+			s.addProblem(causeRefusingNodes, "node %s is up, but %s cannot connect to %s: check its --advertise, the network and its journal disk", node.Name, strings.Join(names, ", "), node.Address)
 		}
 	}
 }
@@ -149,11 +160,14 @@ func (s *Status) addShardProblems() {
 	var leaderless, singleZone []topology.ShardID
 	var shardCounts [expectedVoters]int // By the number of live voters.
 	var votingNodes, downNodes []string
+	downCause, noSpareVoterCount := s.addDownNodes(), 0
 	for _, shard := range s.Shards {
 		if shard.Leader == "" {
 			leaderless = append(leaderless, shard.ID)
 		} else if shard.LiveVoters < expectedVoters {
-			shardCounts[shard.LiveVoters]++
+			if shardCounts[shard.LiveVoters]++; shard.LiveVoters <= len(shard.Voters)/2+1 {
+				noSpareVoterCount++
+			}
 		}
 		if s.hasVotersInOneZone(shard.Voters) {
 			singleZone = append(singleZone, shard.ID)
@@ -166,18 +180,24 @@ func (s *Status) addShardProblems() {
 		}
 	}
 	if len(downNodes) > 0 {
-		s.addProblem("down: %s", strings.Join(downNodes, ", "))
+		s.addProblem(downCause, "down: %s", strings.Join(downNodes, ", "))
 	}
 	if len(leaderless) > 0 {
-		s.addProblem("shards without a leader: %v (%s)", leaderless, recoverHint)
+		s.addProblem(causeNoLeader, "shards without a leader: %v (%s)", leaderless, recoverHint)
 	}
 	if len(singleZone) > 0 {
-		s.addProblem("shards %v refuse writes until they have a voter in a second zone: start or add nodes there", singleZone)
+		s.addProblem(causeTooFewZones, "shards %v refuse writes until they have a voter in a second zone: start or add nodes there", singleZone)
 	}
 	for liveVoters, shardCount := range shardCounts {
 		if shardCount > 0 {
-			s.addProblem("%d of %d shards have %d of %d live voters", shardCount, len(s.Shards), liveVoters, expectedVoters)
+			s.addProblem(downCause, "%d of %d shards %s %d of %d live voters",
+				shardCount, len(s.Shards), english.PluralWord(shardCount, "has", "have"), liveVoters, expectedVoters)
 		}
+	}
+	if noSpareVoterCount == len(s.Shards) && noSpareVoterCount > 0 {
+		s.Findings.setTitle(causeNoSpareVoter, "One more failure stops the cluster")
+	} else if noSpareVoterCount > 0 {
+		s.Findings.setTitle(causeNoSpareVoter, "One more failure stops %d of %d shards", noSpareVoterCount, len(s.Shards))
 	}
 }
 
@@ -207,16 +227,12 @@ func (s *Status) confirmVoters(ctx context.Context, recoverer Recoverer, cluster
 			names = append(names, nodes[index].Name)
 		}
 		if failure := response.GetMarkerFailure(); failure != "" {
-			s.addProblem("node %s cannot write its journal marker, so its next restart counts as a reboot: %s", nodes[index].Name, failure)
+			s.addProblem(causeMarkerFailure, "node %s cannot write its journal marker, so its next restart counts as a reboot: %s", nodes[index].Name, failure)
 		}
 	}
 	if len(names) > 0 {
-		s.addProblem("voters that do not answer or have just started: %s", strings.Join(names, ", "))
+		s.addProblem(causeMissingVoters, "voters that do not answer or have just started: %s", strings.Join(names, ", "))
 	}
-}
-
-func (s *Status) addProblem(format string, arguments ...any) {
-	s.Problems = append(s.Problems, fmt.Sprintf(format, arguments...))
 }
 
 func (s *Status) addNode(node *topology.Node, heartbeat *control.HeartbeatRequest) {
@@ -227,11 +243,11 @@ func (s *Status) addNode(node *topology.Node, heartbeat *control.HeartbeatReques
 		FailedJournalDisk: heartbeat.GetFailedJournalDisk(), ProtocolVersion: node.ProtocolVersion,
 	}
 	if len(nodeStatus.DivergedShards) > 0 {
-		s.addProblem("node %s has diverged: it holds committed writes that shards %v have lost (see \"Diverged replicas\" in docs/operations.md)",
+		s.addProblem(causeDivergence, "node %s has diverged: it holds committed writes that shards %v have lost (see \"Diverged replicas\" in docs/operations.md)",
 			node.Name, nodeStatus.DivergedShards)
 	}
 	if failure := heartbeat.GetS3Failure(); failure != "" {
-		s.addProblem("node %s cannot serve S3: %s", node.Name, failure)
+		s.addProblem(causeRefusingNodes, "node %s cannot serve S3: %s", node.Name, failure)
 	}
 	for _, disk := range node.Disks {
 		diskStatus := DiskStatus{

@@ -257,6 +257,7 @@ func (o *serverOptions) runNode(ctx context.Context, log *logqueue.Queue, startN
 	if err != nil {
 		return fmt.Errorf("--admin-listen: %w", err)
 	}
+	o.config.AdminAddress = adminListener.Addr().String()
 	if o.config.S3Listener, err = net.Listen("tcp", o.s3Address); err != nil {
 		return fmt.Errorf("--s3-listen: %w", err)
 	}

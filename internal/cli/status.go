@@ -45,22 +45,13 @@ func newTable(output io.Writer) *tabwriter.Writer {
 
 func printStatus(output io.Writer, status *admin.Status) error {
 	table := newTable(output)
-	if status.Healthy {
-		fmt.Fprintf(table, "Cluster %s is healthy.\n", status.ClusterID)
-	} else {
-		fmt.Fprintf(table, "Cluster %s is degraded:\n  %s\n", status.ClusterID, strings.Join(status.Problems, "\n  "))
-	}
-	for _, warning := range status.Warnings {
-		fmt.Fprintf(table, "Warning: %s.\n", warning)
-	}
-	if status.DeletionHold != nil {
-		fmt.Fprintln(table, status.DeletionHold.Description)
-	}
-
+	printFindings(output, status)
 	if status.MasterKeyID != "" {
-		fmt.Fprintf(table, "Master key in use: %s\n", status.MasterKeyID)
+		fmt.Fprintf(table, "\nMaster key in use: %s\n", status.MasterKeyID)
 	}
-
+	if capacity := status.Capacity; capacity.TotalBytes > 0 {
+		fmt.Fprintf(table, "\nCapacity of the data disks: %s, of which %s is free.\n", humanize.IBytes(capacity.TotalBytes), humanize.IBytes(capacity.AvailableBytes))
+	}
 	printRedundancy(table, status.Redundancy)
 
 	fmt.Fprintln(table, "\nNODE\tZONE\tADDRESS\tSTATE\tDISKS")
@@ -73,6 +64,29 @@ func printStatus(output io.Writer, status *admin.Status) error {
 			shard.LiveVoters, len(shard.Voters), humanize.IBytes(shard.SizeBytes), shard.StartKey)
 	}
 	return table.Flush()
+}
+
+func printFindings(output io.Writer, status *admin.Status) {
+	switch {
+	case !status.Healthy:
+		fmt.Fprintf(output, "Cluster %s is degraded.\n", status.ClusterID)
+	case len(status.Findings) > 0 && status.Findings[0].Severity != admin.SeverityNotice:
+		fmt.Fprintf(output, "Cluster %s is healthy, but needs attention.\n", status.ClusterID)
+	default:
+		fmt.Fprintf(output, "Cluster %s is healthy.\n", status.ClusterID)
+	}
+	if status.Findings == nil { // The node runs release 0.3.
+		for _, line := range slices.Concat(status.Problems, status.Warnings) {
+			fmt.Fprintf(output, "  %s\n", line)
+		}
+	}
+	for _, finding := range status.Findings {
+		fmt.Fprintf(output, "\n%s: %s\n", strings.ToUpper(string(finding.Severity)), finding.Title)
+		for _, detail := range finding.Details {
+			fmt.Fprintf(output, "  - %s\n", detail)
+		}
+		fmt.Fprintf(output, "  %s\n", finding.Action)
+	}
 }
 
 func printRedundancy(table io.Writer, redundancy admin.Redundancy) {

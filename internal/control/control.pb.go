@@ -1938,8 +1938,10 @@ type Traffic struct {
 	LeaseHits      float64                `protobuf:"fixed64,5,opt,name=lease_hits,json=leaseHits,proto3" json:"lease_hits,omitempty"`
 	ValidatedReads float64                `protobuf:"fixed64,6,opt,name=validated_reads,json=validatedReads,proto3" json:"validated_reads,omitempty"`
 	// Bytes that missed the byte cache.
-	FetchedBytes  float64             `protobuf:"fixed64,7,opt,name=fetched_bytes,json=fetchedBytes,proto3" json:"fetched_bytes,omitempty"`
-	Latencies     []*LatencyHistogram `protobuf:"bytes,8,rep,name=latencies,proto3" json:"latencies,omitempty"`
+	FetchedBytes float64             `protobuf:"fixed64,7,opt,name=fetched_bytes,json=fetchedBytes,proto3" json:"fetched_bytes,omitempty"`
+	Latencies    []*LatencyHistogram `protobuf:"bytes,8,rep,name=latencies,proto3" json:"latencies,omitempty"`
+	// The address on which the node serves its console, or empty if its build does not report it.
+	AdminAddress  string `protobuf:"bytes,9,opt,name=admin_address,json=adminAddress,proto3" json:"admin_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2028,6 +2030,13 @@ func (x *Traffic) GetLatencies() []*LatencyHistogram {
 		return x.Latencies
 	}
 	return nil
+}
+
+func (x *Traffic) GetAdminAddress() string {
+	if x != nil {
+		return x.AdminAddress
+	}
+	return ""
 }
 
 type LatencyHistogram struct {
@@ -2278,7 +2287,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\tnext_node\x18\x1f \x01(\rR\bnextNode\x1a]\n" +
 	"\x0fHeartbeatsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x124\n" +
-	"\x05value\x18\x02 \x01(\v2\x1e.tyto.control.HeartbeatRequestR\x05value:\x028\x01\"\xbb\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x1e.tyto.control.HeartbeatRequestR\x05value:\x028\x01\"\xe0\x02\n" +
 	"\aTraffic\x12\x1a\n" +
 	"\brequests\x18\x01 \x01(\x01R\brequests\x12#\n" +
 	"\rserver_errors\x18\x02 \x01(\x01R\fserverErrors\x12\x1d\n" +
@@ -2289,7 +2298,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"lease_hits\x18\x05 \x01(\x01R\tleaseHits\x12'\n" +
 	"\x0fvalidated_reads\x18\x06 \x01(\x01R\x0evalidatedReads\x12#\n" +
 	"\rfetched_bytes\x18\a \x01(\x01R\ffetchedBytes\x12<\n" +
-	"\tlatencies\x18\b \x03(\v2\x1e.tyto.control.LatencyHistogramR\tlatencies\"\x80\x01\n" +
+	"\tlatencies\x18\b \x03(\v2\x1e.tyto.control.LatencyHistogramR\tlatencies\x12#\n" +
+	"\radmin_address\x18\t \x01(\tR\fadminAddress\"\x80\x01\n" +
 	"\x10LatencyHistogram\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\tR\toperation\x12!\n" +
 	"\fupper_bounds\x18\x02 \x03(\x01R\vupperBounds\x12+\n" +

@@ -725,6 +725,7 @@ func (m *Traffic) CloneVT() *Traffic {
 	r.LeaseHits = m.LeaseHits
 	r.ValidatedReads = m.ValidatedReads
 	r.FetchedBytes = m.FetchedBytes
+	r.AdminAddress = m.AdminAddress
 	if rhs := m.Latencies; rhs != nil {
 		tmpContainer := make([]*LatencyHistogram, len(rhs))
 		for k, v := range rhs {
@@ -1888,6 +1889,9 @@ func (this *Traffic) EqualVT(that *Traffic) bool {
 				return false
 			}
 		}
+	}
+	if this.AdminAddress != that.AdminAddress {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3985,6 +3989,13 @@ func (m *Traffic) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AdminAddress) > 0 {
+		i -= len(m.AdminAddress)
+		copy(dAtA[i:], m.AdminAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AdminAddress)))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if len(m.Latencies) > 0 {
 		for iNdEx := len(m.Latencies) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Latencies[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4971,6 +4982,10 @@ func (m *Traffic) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.AdminAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10088,6 +10103,38 @@ func (m *Traffic) UnmarshalVT(dAtA []byte) error {
 			if err := m.Latencies[len(m.Latencies)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdminAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AdminAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -15509,6 +15556,42 @@ func (m *Traffic) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Latencies[len(m.Latencies)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdminAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.AdminAddress = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

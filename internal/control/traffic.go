@@ -15,12 +15,15 @@ import (
 // Traffic is collected on demand and not in heartbeats, so it costs nothing while nobody watches.
 var trafficMethod = rpc.NewMethod[rpc.Empty, Traffic](0x0410, rpc.ClassMetadata)
 
-const trafficTimeout = 500 * time.Millisecond
+// trafficTimeout is also the time after which the console shows a node as silent.
+const trafficTimeout = 1500 * time.Millisecond
 
-// ServeTraffic answers other nodes with a summary of gatherer's metrics.
-func ServeTraffic(transport *rpc.Transport, gatherer prometheus.Gatherer) {
+// ServeTraffic answers other nodes with a summary of gatherer's metrics, and with adminAddress.
+func ServeTraffic(transport *rpc.Transport, gatherer prometheus.Gatherer, adminAddress string) {
 	trafficMethod.Handle(transport, func(context.Context, rpc.Peer, *rpc.Empty) (*Traffic, error) {
-		return summarizeTraffic(gatherer)
+		traffic, err := summarizeTraffic(gatherer)
+		traffic.AdminAddress = adminAddress
+		return traffic, err
 	})
 }
 

@@ -52,6 +52,8 @@ type Config struct {
 	Join  []string
 	Token string
 
+	// AdminAddress is that of the admin port, to which the consoles of other nodes link.
+	AdminAddress string
 	// S3Listener may be nil, for a caller that uses Objects directly. The node closes it.
 	S3Listener net.Listener
 	S3TLS      *tls.Config

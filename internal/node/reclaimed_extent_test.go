@@ -80,7 +80,7 @@ func TestScrubReportsARecordWhoseExtentWasReclaimed(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 				restoreReplicas := cluster.reclaimReferencedExtent()
 				for range 2 {
-					require.ErrorContains(t, cluster.scrubAllNodes(), "1 extents have lost data")
+					require.ErrorContains(t, cluster.scrubAllNodes(), "1 extent has lost data")
 					time.Sleep(time.Minute)
 					require.NoError(t, cluster.checkStatusContains(`"unrecoverable_extents":1`))
 					require.Contains(t, cluster.getContentOrError("c3", "bucket", "key"), "error: ")

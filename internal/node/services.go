@@ -155,7 +155,7 @@ func (s *services) startControl(joiner *control.Joiner) {
 	n.startLoop(discovery.RenewKeyLease)
 	if config.Gatherer != nil {
 		registerer.MustRegister(healthCollector{s}, &costCollector{services: s})
-		control.ServeTraffic(n.transport, config.Gatherer)
+		control.ServeTraffic(n.transport, config.Gatherer, config.AdminAddress)
 	}
 	if len(n.disks) > 0 {
 		n.startLoop(control.NewController(controlConfig).Run)

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
@@ -183,7 +185,7 @@ func (s *Service) checkExtentTable(ctx context.Context) error {
 		summary, err := s.collectSummaries(ctx, s.config.View.GetLeaderHint, request)
 		request.CheckLengths = err != nil
 		if summary.UnrecoverableCount > 0 {
-			return fmt.Errorf("%d extents have lost data", summary.UnrecoverableCount)
+			return fmt.Errorf("%s lost data", english.Plural(int(summary.UnrecoverableCount), "extent has", "extents have"))
 		}
 		if byteCount := summary.BytesByCopyCount[0]; byteCount > 0 {
 			err = fmt.Errorf("%d bytes have no intact copy on a reachable disk", byteCount)

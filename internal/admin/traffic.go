@@ -1,0 +1,77 @@
+package admin
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// TrafficReport is what one node learns by asking all others directly. Unlike a Status, it needs no controller.
+type TrafficReport struct {
+	ClusterID string `json:"cluster_id"`
+	// Node is the name of the node that has asked.
+	Node string `json:"node"`
+	// Nodes are those of its cluster map.
+	Nodes []NodeTraffic `json:"nodes"`
+	// Findings is empty if every node has answered.
+	Findings findingList `json:"findings"`
+}
+
+// NodeTraffic has the cumulative counters of a node, which the console turns into rates.
+type NodeTraffic struct {
+	Name    string `json:"name"`
+	Zone    string `json:"zone"`
+	Address string `json:"address"`
+	// Traffic is nil if the node has not answered.
+	Traffic *control.Traffic `json:"traffic"`
+}
+
+func (s *server) getTraffic(request *http.Request, _ struct{}) (*TrafficReport, error) {
+	client, err := s.Backend.GetControlClient()
+	if err != nil {
+		return nil, err
+	}
+	inspector, err := s.Backend.GetInspector()
+	if err != nil {
+		return nil, err
+	}
+	snapshot := inspector.View.Snapshot()
+	return buildTrafficReport(snapshot, inspector.View.SelfID(), client.CollectTraffic(request.Context(), snapshot.Nodes)), nil
+}
+
+func buildTrafficReport(snapshot *topology.Snapshot, self topology.NodeID, trafficByName map[string]*control.Traffic) *TrafficReport {
+	report := &TrafficReport{ClusterID: snapshot.ClusterId, Node: snapshot.FindNode(self).GetName(), Findings: findingList{}}
+	var silentNames []string
+	for _, node := range snapshot.Nodes {
+		report.Nodes = append(report.Nodes, NodeTraffic{Name: node.Name, Zone: node.Zone, Address: node.Address, Traffic: trafficByName[node.Name]})
+		if trafficByName[node.Name] == nil {
+			silentNames = append(silentNames, node.Name)
+		}
+	}
+	if len(silentNames) == 0 {
+		return report
+	}
+	slices.Sort(silentNames)
+	lacksMajority := func(shard *topology.Shard) bool {
+		answering := slices.DeleteFunc(slices.Clone(shard.Voters), func(voter topology.StoreID) bool {
+			return trafficByName[snapshot.FindNode(topology.GetStoreNode(voter)).GetName()] == nil
+		})
+		return len(answering) <= len(shard.Voters)/2
+	}
+	cause := causeSilentNodes
+	if slices.ContainsFunc(snapshot.Shards, lacksMajority) {
+		scope := "requests"
+		if slices.ContainsFunc(snapshot.Shards, func(shard *topology.Shard) bool { return !lacksMajority(shard) }) {
+			scope = "some keys"
+		}
+		cause = causeNoMajority
+		report.Findings.setTitle(cause, "Node %s reaches only %d of %d nodes, and cannot serve %s", report.Node, len(trafficByName), len(snapshot.Nodes), scope)
+	} else {
+		report.Findings.setTitle(cause, "%s not answer node %s", formatNodes(silentNames, "does", "do"), report.Node)
+	}
+	report.Findings.addDetail(cause, "no answer from %s", strings.Join(silentNames, ", "))
+	return report
+}

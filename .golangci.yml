@@ -120,7 +120,7 @@ linters:
             - github.com/tyto-store/tyto/internal/topology
         services:
           list-mode: lax
-          files: ["**/internal/object/**", "**/internal/control/**", "**/internal/repair/**", "**/internal/compaction/**", "**/internal/usage/**", "!$test", "!**/*test/**"]
+          files: ["**/internal/object/**", "**/internal/control/**", "**/internal/repair/**", "**/internal/compaction/**", "**/internal/usage/**", "**/internal/loss/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/encryption

@@ -11,8 +11,10 @@ import (
 const (
 	// UserName is the user of HTTP basic authentication that may use every route.
 	UserName = "admin"
-	// ConsoleUserName is the user that may only load the console and the data that it shows.
+	// ConsoleUserName is the user that may only load the console and the data that it shows, without object keys.
 	ConsoleUserName = "console"
+	// KeyViewerUserName is like ConsoleUserName, and also sees the keys of lost objects and of the shards' boundaries.
+	KeyViewerUserName = "console-keys"
 	// clusterIDHeader names the cluster that a request is meant for. Clusters may share a token, and so a password.
 	clusterIDHeader = "Tyto-Cluster-Id"
 )
@@ -23,6 +25,11 @@ func DerivePassword(token string) string { return deriveUserPassword(token, User
 
 // DeriveConsolePassword returns the password of ConsoleUserName. It reveals neither token nor the admin password.
 func DeriveConsolePassword(token string) string { return deriveUserPassword(token, ConsoleUserName) }
+
+// DeriveKeyViewerPassword is DeriveConsolePassword for KeyViewerUserName.
+func DeriveKeyViewerPassword(token string) string {
+	return deriveUserPassword(token, KeyViewerUserName)
+}
 
 func deriveUserPassword(token, user string) string {
 	mac := hmac.New(sha256.New, []byte(token))

@@ -44,6 +44,16 @@ func callJSON[Output any](ctx context.Context, client Client, method, path strin
 
 // Fetch sends an authenticated request, and returns the body of a successful response.
 func (c Client) Fetch(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	response, err := c.openResponse(ctx, method, path, body)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Close()
+	return io.ReadAll(response)
+}
+
+// openResponse is Fetch for a body that the caller reads and closes.
+func (c Client) openResponse(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
 	// A shared transport keeps the connection of a cancelled request, and the server may have timed it
 	// out by the time a POST, which is never retried, picks it up.
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
@@ -63,12 +73,15 @@ func (c Client) Fetch(ctx context.Context, method, path string, body []byte) ([]
 	if err != nil {
 		return nil, err
 	}
-	defer response.Body.Close()
-	responseBody, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s: %s (HTTP %d)", c.Endpoint, bytes.TrimSpace(responseBody), response.StatusCode)
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
 	}
-	return responseBody, err
+	defer response.Body.Close()
+	message, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, err
+	}
+	return nil, fmt.Errorf("%s: %s (HTTP %d)", c.Endpoint, bytes.TrimSpace(message), response.StatusCode)
 }
 
 // CheckStarted returns nil if the node has opened its disks and serves the admin API. /livez answers before that.

@@ -49,8 +49,8 @@ const (
 	causeSilentNodes
 	causeFailedDisks
 	causeRefusingNodes
-	causeLowSpace
 	causeWrongClocks
+	causeLowSpace
 	causeMarkerFailure
 	causeUnknownFormat
 	causeMissingVoters

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/loss"
 	"github.com/tyto-store/tyto/internal/metadata"
 	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
@@ -74,12 +75,15 @@ type InspectedReplica struct {
 	Checksums string `json:"checksums"`
 }
 
-// Inspector reads every replica of an object, and the usage and quotas of buckets.
+// Inspector reads every replica of an object, the usage and quotas of buckets, and the names of lost objects.
 type Inspector struct {
 	View     *topology.View
 	Metadata *metadataclient.Client
 	Extents  *extent.Client
 	Usage    *usage.Service
+	// LossSampler keeps the last result of LossSearcher.
+	LossSearcher *loss.Searcher
+	LossSampler  *loss.Sampler
 }
 
 type ownedSegment struct {

@@ -48,6 +48,10 @@ func GetStatus(ctx context.Context, backend Backend) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
+	inspector, err := backend.GetInspector()
+	if err != nil {
+		return nil, err
+	}
 	if status.Healthy {
 		status.confirmVoters(ctx, recoverer, reports.Map)
 	}
@@ -62,6 +66,12 @@ func GetStatus(ctx context.Context, backend Backend) (*Status, error) {
 		status.addProblem(causePendingChecks, "the extents have not been compared with the latest map yet")
 	}
 	status.addRedundancy(summary)
+	// An incomplete summary does not show that a loss has ended.
+	if scope := getLossScope(reports, summary); err == nil || !scope.IsEmpty() {
+		if sample := inspector.LossSampler.GetSample(scope); sample != nil {
+			status.LostObjects = &LostObjects{Sample: *sample}
+		}
+	}
 	if summary.EncodingBacklogBytes > 0 && extent.GetFragmentsPerZone(topology.NewSnapshot(reports.Map)) == 0 {
 		status.addWarning(causeNoErasureCoding, "data keeps five copies, because erasure coding needs three separate disks on two or more nodes in each zone")
 	}

@@ -49,7 +49,7 @@ type server struct{ Config }
 // NewHandler returns the handler of the admin port. Only the probes and the metrics are public.
 func NewHandler(config Config) http.Handler {
 	s := &server{config}
-	private, console := http.NewServeMux(), http.NewServeMux()
+	private, console, keylessConsole := http.NewServeMux(), http.NewServeMux(), http.NewServeMux()
 	console.HandleFunc("/", refuseConsoleUser)
 	for _, routes := range []*http.ServeMux{private, console} {
 		routes.Handle("GET /v1/status", handleJSON(s.getStatus))
@@ -58,6 +58,9 @@ func NewHandler(config Config) http.Handler {
 		routes.HandleFunc("GET /{$}", serveConsole)
 		routes.HandleFunc("GET /{file}", serveConsole)
 	}
+	keylessConsole.Handle("/", console)
+	keylessConsole.Handle("GET /v1/status", handleJSON(s.getStatusWithoutKeys))
+	private.HandleFunc("GET /v1/lost", s.listLostObjects)
 	private.Handle(checkedPathPrefix+"/v1/", http.StripPrefix(checkedPathPrefix, private))
 	private.HandleFunc("GET "+clusterPath, func(http.ResponseWriter, *http.Request) {}) // requireCluster decides the response.
 	private.Handle("PUT /v1/buckets/{name}/quota", handleJSON(s.setQuota))
@@ -80,7 +83,7 @@ func NewHandler(config Config) http.Handler {
 
 	public := newProcessRoutes(config.Gatherer)
 	public.HandleFunc("GET /readyz", s.serveReadiness)
-	handlerByUser := map[string]http.Handler{UserName: s.requireCluster(private), ConsoleUserName: console}
+	handlerByUser := map[string]http.Handler{UserName: s.requireCluster(private), ConsoleUserName: keylessConsole, KeyViewerUserName: console}
 	public.Handle("/", auditRequests(config.Audit, requirePassword(config.Token, handlerByUser)))
 	return http.NewCrossOriginProtection().Handler(public)
 }

@@ -22,6 +22,8 @@ type Status struct {
 	Problems []string `json:"problems"`
 	// Findings groups the problems, the warnings and the failed components by cause, the most serious first.
 	Findings findingList `json:"findings"`
+	// LostObjects is nil unless an extent is unrecoverable or a node has diverged.
+	LostObjects *LostObjects `json:"lost_objects,omitempty"`
 	// MasterKeyID is that of the key which encrypts new objects, if any.
 	MasterKeyID string `json:"master_key_id,omitempty"`
 	// Warnings describe a configuration that tolerates fewer failures than its numbers of nodes and disks suggest, and wrong clocks.

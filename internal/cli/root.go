@@ -52,6 +52,7 @@ func newRootCommand() *cobra.Command {
 		newDecommissionCommand(),
 		newDevCommand(),
 		newInspectCommand(),
+		newLostCommand(),
 		newTokenCommand(),
 		newVersionCommand(),
 		newFaultCommand(),

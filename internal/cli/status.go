@@ -46,6 +46,7 @@ func newTable(output io.Writer) *tabwriter.Writer {
 func printStatus(output io.Writer, status *admin.Status) error {
 	table := newTable(output)
 	printFindings(output, status)
+	printLostObjects(output, status.LostObjects)
 	if status.MasterKeyID != "" {
 		fmt.Fprintf(table, "\nMaster key in use: %s\n", status.MasterKeyID)
 	}

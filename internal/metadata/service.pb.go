@@ -70,6 +70,9 @@ const (
 	// Uses end_key, limit, prefix_size and delimiter. key can be a keys.EncodeVersion. Returns resume_key, and rows
 	// with an S3 key and an Object without parts, or with a common prefix and no value.
 	Query_QUERY_VERSION_PAGE Query = 33
+	// Uses extent_ids, end_key and limit. Returns resume_key, and parts with only their write IDs and their segments in those
+	// extents. rows has the routing key of each part, or no key if it is that of the previous one. It needs topology.FeatureLossSearch.
+	Query_QUERY_SEGMENT_OWNERS Query = 40
 )
 
 // Enum value maps for Query.
@@ -94,6 +97,7 @@ var (
 		16: "QUERY_REQUEST_RESULT",
 		32: "QUERY_VERSION",
 		33: "QUERY_VERSION_PAGE",
+		40: "QUERY_SEGMENT_OWNERS",
 	}
 	Query_value = map[string]int32{
 		"QUERY_UNSPECIFIED":        0,
@@ -115,6 +119,7 @@ var (
 		"QUERY_REQUEST_RESULT":     16,
 		"QUERY_VERSION":            32,
 		"QUERY_VERSION_PAGE":       33,
+		"QUERY_SEGMENT_OWNERS":     40,
 	}
 )
 
@@ -974,7 +979,7 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value*\xc2\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value*\xdc\x03\n" +
 	"\x05Query\x12\x15\n" +
 	"\x11QUERY_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16QUERY_REVOCATION_FLOOR\x10\x0f\x12\r\n" +
@@ -995,7 +1000,8 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x16QUERY_BUCKET_IS_CLOSED\x10\x0e\x12\x18\n" +
 	"\x14QUERY_REQUEST_RESULT\x10\x10\x12\x11\n" +
 	"\rQUERY_VERSION\x10 \x12\x16\n" +
-	"\x12QUERY_VERSION_PAGE\x10!B.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
+	"\x12QUERY_VERSION_PAGE\x10!\x12\x18\n" +
+	"\x14QUERY_SEGMENT_OWNERS\x10(B.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_service_proto_rawDescOnce sync.Once

@@ -31,10 +31,12 @@ func TestConsolePasswordOnlyReadsTheConsole(t *testing.T) {
 			require.Equal(t, http.StatusOK, cluster.getAdminStatus(route, admin.UserName, admin.DerivePassword("token"), ""), route)
 		}
 		for _, route := range []string{
-			"GET /v1/object?bucket=b&key=k", "GET /v1/keys", "POST /v1/keys", "DELETE /v1/keys/id", "POST /v1/decommission/a1",
+			"GET /v1/object?bucket=b&key=k", "GET /v1/lost", "GET /checked/v1/status", "GET /v1/keys", "POST /v1/keys", "DELETE /v1/keys/id", "POST /v1/decommission/a1",
 			"DELETE /v1/decommission/a1", "POST /v1/scrub", "PUT /v1/buckets/b/quota", "POST /v1/recover", "POST /v1/fault", "GET /debug/pprof/heap",
 		} {
 			require.Equal(t, http.StatusForbidden, cluster.getAdminStatus(route, admin.ConsoleUserName, password, ""), route)
+			require.Equal(t, http.StatusForbidden, cluster.getAdminStatus(route, admin.KeyViewerUserName, admin.DeriveKeyViewerPassword("token"), ""), route)
+			require.Equal(t, http.StatusUnauthorized, cluster.getAdminStatus(route, admin.KeyViewerUserName, password, ""), route)
 			require.Equal(t, http.StatusUnauthorized, cluster.getAdminStatus(route, admin.UserName, password, ""), route)
 		}
 	})

@@ -324,7 +324,10 @@ func (n *Node) GetInspector() (admin.Inspector, error) {
 	if err != nil {
 		return admin.Inspector{}, err
 	}
-	return admin.Inspector{View: started.view, Metadata: started.metadataClient, Extents: extent.NewClient(n.transport, started.view), Usage: started.usage}, nil
+	return admin.Inspector{
+		View: started.view, Metadata: started.metadataClient, Extents: extent.NewClient(n.transport, started.view), Usage: started.usage,
+		LossSearcher: started.lossSearcher, LossSampler: started.lossSampler,
+	}, nil
 }
 
 // GetRecoverer implements admin.Backend.

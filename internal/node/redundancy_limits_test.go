@@ -69,21 +69,3 @@ func (c *testCluster) checkStatusContains(expected string) error {
 	}
 	return nil
 }
-
-func TestKnownIssueStatusDoesNotNameLostObjects(t *testing.T) {
-	t.Parallel()
-	t.Run("replicas", func(t *testing.T) {
-		runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-			cluster.loseReplicas(true, false)
-			time.Sleep(30 * time.Second)
-			require.NoError(t, cluster.checkStatusContains(`"unrecoverable_extents":1`))
-			knownissue.ExpectFailure(t, cluster.checkStatusContains("bucket"))
-		})
-	})
-	t.Run("divergence", func(t *testing.T) {
-		runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-			cluster.divergeZoneBByRebuild()
-			knownissue.ExpectFailure(t, cluster.checkStatusContains("manifest"))
-		})
-	})
-}

@@ -18,6 +18,7 @@ import (
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/lifecycle/expiry"
+	"github.com/tyto-store/tyto/internal/loss"
 	"github.com/tyto-store/tyto/internal/metadata"
 	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 	metadataserver "github.com/tyto-store/tyto/internal/metadata/server"
@@ -39,6 +40,8 @@ type services struct {
 	extentWriter   *writer.Writer
 	extentReader   *reader.Reader
 	repair         *repair.Service
+	lossSearcher   *loss.Searcher
+	lossSampler    *loss.Sampler
 	usage          *usage.Service
 	objects        *object.Service
 	keyLease       *control.KeyLease
@@ -57,6 +60,7 @@ func (n *Node) startServices(view *topology.View, joiner *control.Joiner) *servi
 	})
 	s.startCalleeVersionUpdates()
 	s.startStorage()
+	s.startLossSearch()
 	s.startGateway()
 	s.startControl(joiner)
 	s.startDiskTasks()
@@ -124,6 +128,22 @@ func (s *services) startStorage() {
 			GetLedShards: func() []*topology.Shard { return metadata.GetLedObjectShards(n.GetStore()) },
 		})).Run)
 	}
+}
+
+func (s *services) startLossSearch() {
+	n := s.node
+	s.lossSearcher = &loss.Searcher{
+		Transport: n.transport, View: s.view, Metadata: s.metadataClient, Extents: extent.NewClient(n.transport, s.view),
+		ListUnrecoverableExtents: s.repair.ListUnrecoverableExtents,
+	}
+	s.lossSampler = loss.NewSampler(s.lossSearcher.Search)
+	n.startLoop(s.lossSampler.Run)
+	loss.ServeDivergedPages(n.transport, func(request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
+		if closedShards, excludedShards := n.stores.ListClosedDivergedShards(); len(closedShards)+len(excludedShards) > 0 {
+			return nil, errors.New("its diverged journal store is closed, so its keys cannot be listed")
+		}
+		return s.metadataServer.ReadLeaderlessPage(request)
+	})
 }
 
 func (s *services) startGateway() {

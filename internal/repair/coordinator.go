@@ -61,6 +61,8 @@ type coordinator struct {
 	// transfers counts the running copies that each node takes part in.
 	transfers map[topology.NodeID]int
 	summaries map[topology.ShardID]*Summary
+	// unrecoverable is that of the last scan.
+	unrecoverable map[topology.ShardID][]uint64
 	// rowsAwaitingReferences has the rows of the last scan that need a reference scan.
 	rowsAwaitingReferences []*extent.Row
 	// nextScan is closed when a scan that has not started yet has ended.
@@ -142,7 +144,7 @@ func (c *coordinator) installScan(result *scan) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.queue, c.moves, c.summaries = result.candidates, result.moves, result.summaries
-	c.rowsAwaitingReferences = result.rowsAwaitingReferences
+	c.rowsAwaitingReferences, c.unrecoverable = result.rowsAwaitingReferences, result.unrecoverable
 	maps.DeleteFunc(c.failures, func(id extent.ID, _ failure) bool { return !result.retried[id] })
 	for _, task := range c.running {
 		if !slices.ContainsFunc(result.shards, func(shard *topology.Shard) bool { return shard.Id == task.shard }) {

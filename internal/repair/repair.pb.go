@@ -398,6 +398,103 @@ func (x *IncarnationResponse) GetHasUncheckedRestart() bool {
 	return false
 }
 
+type UnrecoverableRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	FirstExtentId uint64                 `protobuf:"fixed64,2,opt,name=first_extent_id,json=firstExtentId,proto3" json:"first_extent_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnrecoverableRequest) Reset() {
+	*x = UnrecoverableRequest{}
+	mi := &file_internal_repair_repair_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnrecoverableRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnrecoverableRequest) ProtoMessage() {}
+
+func (x *UnrecoverableRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_repair_repair_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnrecoverableRequest.ProtoReflect.Descriptor instead.
+func (*UnrecoverableRequest) Descriptor() ([]byte, []int) {
+	return file_internal_repair_repair_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *UnrecoverableRequest) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *UnrecoverableRequest) GetFirstExtentId() uint64 {
+	if x != nil {
+		return x.FirstExtentId
+	}
+	return 0
+}
+
+type UnrecoverableResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One page, in ascending order.
+	ExtentIds     []uint64 `protobuf:"fixed64,1,rep,packed,name=extent_ids,json=extentIds,proto3" json:"extent_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnrecoverableResponse) Reset() {
+	*x = UnrecoverableResponse{}
+	mi := &file_internal_repair_repair_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnrecoverableResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnrecoverableResponse) ProtoMessage() {}
+
+func (x *UnrecoverableResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_repair_repair_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnrecoverableResponse.ProtoReflect.Descriptor instead.
+func (*UnrecoverableResponse) Descriptor() ([]byte, []int) {
+	return file_internal_repair_repair_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UnrecoverableResponse) GetExtentIds() []uint64 {
+	if x != nil {
+		return x.ExtentIds
+	}
+	return nil
+}
+
 var File_internal_repair_repair_proto protoreflect.FileDescriptor
 
 const file_internal_repair_repair_proto_rawDesc = "" +
@@ -443,7 +540,13 @@ const file_internal_repair_repair_proto_rawDesc = "" +
 	"\x13IncarnationResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x120\n" +
 	"\x14checked_rebuild_hash\x18\x02 \x01(\x06R\x12checkedRebuildHash\x122\n" +
-	"\x15has_unchecked_restart\x18\x03 \x01(\bR\x13hasUncheckedRestartB,Z*github.com/tyto-store/tyto/internal/repairb\x06proto3"
+	"\x15has_unchecked_restart\x18\x03 \x01(\bR\x13hasUncheckedRestart\"Y\n" +
+	"\x14UnrecoverableRequest\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
+	"\x0ffirst_extent_id\x18\x02 \x01(\x06R\rfirstExtentId\"6\n" +
+	"\x15UnrecoverableResponse\x12\x1d\n" +
+	"\n" +
+	"extent_ids\x18\x01 \x03(\x06R\textentIdsB,Z*github.com/tyto-store/tyto/internal/repairb\x06proto3"
 
 var (
 	file_internal_repair_repair_proto_rawDescOnce sync.Once
@@ -457,20 +560,22 @@ func file_internal_repair_repair_proto_rawDescGZIP() []byte {
 	return file_internal_repair_repair_proto_rawDescData
 }
 
-var file_internal_repair_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_repair_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_repair_repair_proto_goTypes = []any{
-	(*Summary)(nil),             // 0: tyto.repair.Summary
-	(*SummaryRequest)(nil),      // 1: tyto.repair.SummaryRequest
-	(*SummaryResponse)(nil),     // 2: tyto.repair.SummaryResponse
-	(*IncarnationResponse)(nil), // 3: tyto.repair.IncarnationResponse
-	nil,                         // 4: tyto.repair.Summary.DrainingReplicaCountsEntry
-	nil,                         // 5: tyto.repair.Summary.DrainingLastCopyCountsEntry
-	nil,                         // 6: tyto.repair.SummaryResponse.ShardsEntry
+	(*Summary)(nil),               // 0: tyto.repair.Summary
+	(*SummaryRequest)(nil),        // 1: tyto.repair.SummaryRequest
+	(*SummaryResponse)(nil),       // 2: tyto.repair.SummaryResponse
+	(*IncarnationResponse)(nil),   // 3: tyto.repair.IncarnationResponse
+	(*UnrecoverableRequest)(nil),  // 4: tyto.repair.UnrecoverableRequest
+	(*UnrecoverableResponse)(nil), // 5: tyto.repair.UnrecoverableResponse
+	nil,                           // 6: tyto.repair.Summary.DrainingReplicaCountsEntry
+	nil,                           // 7: tyto.repair.Summary.DrainingLastCopyCountsEntry
+	nil,                           // 8: tyto.repair.SummaryResponse.ShardsEntry
 }
 var file_internal_repair_repair_proto_depIdxs = []int32{
-	4, // 0: tyto.repair.Summary.draining_replica_counts:type_name -> tyto.repair.Summary.DrainingReplicaCountsEntry
-	5, // 1: tyto.repair.Summary.draining_last_copy_counts:type_name -> tyto.repair.Summary.DrainingLastCopyCountsEntry
-	6, // 2: tyto.repair.SummaryResponse.shards:type_name -> tyto.repair.SummaryResponse.ShardsEntry
+	6, // 0: tyto.repair.Summary.draining_replica_counts:type_name -> tyto.repair.Summary.DrainingReplicaCountsEntry
+	7, // 1: tyto.repair.Summary.draining_last_copy_counts:type_name -> tyto.repair.Summary.DrainingLastCopyCountsEntry
+	8, // 2: tyto.repair.SummaryResponse.shards:type_name -> tyto.repair.SummaryResponse.ShardsEntry
 	0, // 3: tyto.repair.SummaryResponse.ShardsEntry.value:type_name -> tyto.repair.Summary
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
@@ -490,7 +595,7 @@ func file_internal_repair_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_repair_repair_proto_rawDesc), len(file_internal_repair_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

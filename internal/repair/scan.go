@@ -44,6 +44,8 @@ type scan struct {
 	moves      []move
 	retried    map[extent.ID]bool
 	summaries  map[topology.ShardID]*Summary // Lacks a shard whose scan failed.
+	// unrecoverable has the extents of Summary.UnrecoverableCount. They are sorted once the scan of their shard has ended.
+	unrecoverable map[topology.ShardID][]uint64
 
 	rowsAwaitingReferences []*extent.Row
 }
@@ -52,6 +54,7 @@ func (s *scan) getCost() time.Duration { return time.Duration(s.rowCount) * rowC
 
 func (c *coordinator) scanShards(ctx context.Context) *scan {
 	s := &scan{coordinator: c, shards: c.config.GetLedShards(), retried: make(map[extent.ID]bool), summaries: make(map[topology.ShardID]*Summary)}
+	s.unrecoverable = make(map[topology.ShardID][]uint64)
 	previousChecks := c.lengthChecks
 	c.lengthChecks = make(map[topology.ShardID]map[topology.DiskID]lengthCheck)
 	if len(s.shards) == 0 {
@@ -118,6 +121,7 @@ func (s *scan) scanShard(ctx context.Context, shard *topology.Shard, checker *le
 		assessPage()
 		moves, byteCount := balance.planMoves(shard.Id)
 		summary.RebalanceBytes += byteCount
+		slices.Sort(s.unrecoverable[shard.Id])
 		s.moves, s.summaries[shard.Id] = append(s.moves, moves...), summary
 	}
 	return err
@@ -147,10 +151,10 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 		summary.BytesByCopyCount[0] += row.GetReferenceEnd() - row.Length
 		summary.UnderReplicatedBytes += row.GetReferenceEnd() - row.Length
 		if !s.plan.awaitsUnexaminedDisks(row) && !s.plan.awaitsUnlistedDisks(row) {
-			summary.UnrecoverableCount++
+			s.addUnrecoverable(shard, row, summary)
 		}
 	} else if s.plan.hasLostAllReplicas(row) {
-		summary.UnrecoverableCount++
+		s.addUnrecoverable(shard, row, summary)
 	}
 	if row.LacksReferencedBytes() || copyCount == 0 && row.Length > 0 && !row.IsUnreferenced() || row.IsRestored() && row.ReferenceEnd == nil {
 		summary.UnreadableCount++
@@ -190,7 +194,7 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 		s.retried[id] = true
 	}
 	if lastFailure.isUnrecoverable && !row.LacksReferencedBytes() {
-		summary.UnrecoverableCount++
+		s.addUnrecoverable(shard, row, summary)
 	}
 	if time.Now().Before(lastFailure.retryAt) {
 		return
@@ -205,6 +209,11 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	if s.candidates = append(s.candidates, candidate{id, shard, copyCount}); len(s.candidates) >= 2*maxQueueLength {
 		s.trimCandidates()
 	}
+}
+
+func (s *scan) addUnrecoverable(shard topology.ShardID, row *extent.Row, summary *Summary) {
+	summary.UnrecoverableCount++
+	s.unrecoverable[shard] = append(s.unrecoverable[shard], row.Id)
 }
 
 func (s *scan) trimCandidates() {

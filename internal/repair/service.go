@@ -134,6 +134,7 @@ func NewService(config Config) *Service {
 	s.registerGauge("encoding_backlog_bytes", "Logical bytes that are due for erasure coding and still have replicas", (*Summary).GetEncodingBacklogBytes)
 
 	summaryMethod.Handle(config.Transport, s.coordinator.serveSummary)
+	unrecoverableMethod.Handle(config.Transport, s.coordinator.serveUnrecoverable)
 	scrubMethod.Handle(config.Transport, func(ctx context.Context, _ rpc.Peer, _ *rpc.Empty) (*scrub.Report, error) {
 		return s.scrubber.ScrubNode(ctx)
 	})

@@ -48,6 +48,8 @@ const (
 	FeatureEncryption
 	// FeatureStorageClasses is the storage class in the headers of a record, and in listings.
 	FeatureStorageClasses
+	// FeatureLossSearch is the requests that name lost objects.
+	FeatureLossSearch
 	featureCount
 )
 
@@ -69,6 +71,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureLifecycle:           4,
 	FeatureVersioning:          4,
 	FeatureEncryption:          4,
+	FeatureLossSearch:          4,
 	FeatureStorageClasses:      4,
 }
 

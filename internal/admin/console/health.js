@@ -101,7 +101,8 @@ export function renderHealth(status, traffic) {
   document.getElementById("headline").className = `panel ${CLASS_BY_SEVERITY[first?.severity] ?? (findings ? "good" : "muted")}`;
   fillElement("health", title);
   fillElement("findings", ...(findings ?? []).map((finding) => {
-    const heading = finding === first ? [] : [createElement(finding.severity === "notice" ? "summary" : "h3", { class: CLASS_BY_SEVERITY[finding.severity] }, finding.title)];
-    return setKey(finding.action, createElement(finding.severity === "notice" ? "details" : "div", { class: "finding" }, ...heading, ...createFindingBody(finding)));
+    const isNotice = finding.severity === "notice";
+    const heading = finding === first ? [] : [setKey("title", createElement(isNotice ? "summary" : "h3", { class: CLASS_BY_SEVERITY[finding.severity] }, finding.title))];
+    return setKey(finding.action, createElement(isNotice ? "details" : "div", { class: "finding" }, ...heading, ...createFindingBody(finding)));
   }));
 }

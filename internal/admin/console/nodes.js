@@ -27,17 +27,16 @@ const listFaultyDisks = ({ disks = [], failed_journal_disk: journalPath }) => [
 
 function createDiskSummary({ disks = [] }) {
   const shares = disks.filter((disk) => disk.total_bytes > 0).map((disk) => 1 - disk.available_bytes / disk.total_bytes);
-  if (shares.length === 0) return "";
+  if (shares.length === 0) return createText("", "");
   const share = Math.max(...shares);
   return createElement("span", { title: "The fullest disk" }, createUsageMeter(share), `${Math.floor(100 * share)}% full`);
 }
 
-function createNodeRows(node, ledCount) {
+function createNodeRow(node, ledCount) {
   const role = node.disks?.length === 0 ? "gateway" : `${formatNoun(node.disks?.length, "disk")}, leads ${ledCount}`;
-  const faults = listFaultyDisks(node).map(([kind, path]) => setKey(`${node.name} ${path}`,
-    createElement("tr", { class: "fault bad" }, createElement("td", { colspan: 4 }, `${kind}: `, createText("path", path)))));
-  const row = createRow(createText("path", node.name), createText(...getNodeState(node)), createText("muted", node.disks ? role : ""), createDiskSummary(node));
-  return [setKey(node.name, row), ...faults];
+  const faults = listFaultyDisks(node).map(([kind, path]) => setKey(path, createLine("fault bad", `${kind}: `, createText("path", path))));
+  const cells = [createText("path", node.name), createText(...getNodeState(node)), createText("role muted", node.disks ? role : ""), createDiskSummary(node)];
+  return setKey(node.name, createLine("node", ...cells, ...faults));
 }
 
 /** Shows the nodes with a fault first. Both arguments may be undefined. */
@@ -49,7 +48,7 @@ export function renderZones(status, report) {
   nodes.sort((left, right) => compareNames(left.zone, right.zone) || isFaultless(left) - isFaultless(right) || compareNames(left.name, right.name));
   fillElement("zones", ...[...Map.groupBy(nodes, (node) => node.zone)].map(([zone, members]) => createPanel(
     `Zone ${zone}: ${members.filter(isUp).length} of ${formatNoun(members.length, "node")} up`,
-    createLine("scroll", createElement("table", {}, ...members.flatMap((node) => createNodeRows(node, ledShards.get(node.name)?.length ?? 0)))),
+    createLine("scroll", ...members.map((node) => createNodeRow(node, ledShards.get(node.name)?.length ?? 0))),
   )));
 }
 

@@ -91,7 +91,8 @@ export function renderLostObjects(search) {
     object.bucket,
     search.hides_keys ? createText("muted", "hidden") : createText("path", object.key),
     object.version_id ?? "",
-    object.description,
+    object.role,
+    createText("bad", object.state),
   ));
   const notes = [
     search.error ? `The search has stopped: ${search.error}.` : !search.is_complete && "The search continues.",
@@ -99,5 +100,5 @@ export function renderLostObjects(search) {
     "'tyto lost' lists all of them.",
   ];
   fillElement("lost", createPanel(`${formatNoun(search.count, "lost object")} found`,
-    ...(rows.length > 0 ? [createTable(["Bucket", "Key", "Version", "State"], rows, search.count)] : []), createLine("muted", notes.filter(Boolean).join(" "))));
+    ...(rows.length > 0 ? [createTable(["Bucket", "Key", "Version", "Role", "State"], rows, search.count)] : []), createLine("muted", notes.filter(Boolean).join(" "))));
 }

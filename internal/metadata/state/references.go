@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"slices"
@@ -18,6 +19,15 @@ const segmentsPerPart = 8
 // visitPageSegments examines about request.Limit parts. A page ends only between two object keys, or after a segment or content row,
 // because a completion moves segments between the other rows of one key.
 func visitPageSegments(reader journal.Reader, request *metadata.ReadRequest, visit func(*extent.Segment)) (resumeKey []byte, err error) {
+	return visitPageParts(reader, request, func(_ []byte, part *metadata.Part) {
+		for _, segment := range part.Segments {
+			visit(segment)
+		}
+	})
+}
+
+// visitPageParts is visitPageSegments for whole parts, which are valid only during their visits.
+func visitPageParts(reader journal.Reader, request *metadata.ReadRequest, visit func(objectKey []byte, part *metadata.Part)) (resumeKey []byte, err error) {
 	rows, err := openReferenceReader(reader, request.Key)
 	if err != nil {
 		return nil, err
@@ -35,9 +45,7 @@ func visitPageSegments(reader journal.Reader, request *metadata.ReadRequest, vis
 		}
 		previousCount, segmentRows := partCount, keys.GetSegmentRowSpan(objectKey)
 		visitPart := func(part *metadata.Part) bool {
-			for _, segment := range part.Segments {
-				visit(segment)
-			}
+			visit(objectKey, part)
 			partCount += 1 + len(part.Segments)/segmentsPerPart
 			return partCount < int(request.Limit)
 		}
@@ -87,4 +95,30 @@ func readReferencedExtents(reader journal.Reader, request *metadata.ReadRequest)
 		return nil, err
 	}
 	return &metadata.ReadResponse{ExtentIds: slices.Sorted(maps.Keys(ids)), ResumeKey: resumeKey}, nil
+}
+
+func readSegmentOwners(reader journal.Reader, request *metadata.ReadRequest) (response *metadata.ReadResponse, err error) {
+	isRequested := make(map[uint64]bool, len(request.ExtentIds))
+	for _, id := range request.ExtentIds {
+		isRequested[id] = true
+	}
+	response = &metadata.ReadResponse{}
+	var previousKey []byte
+	response.ResumeKey, err = visitPageParts(reader, request, func(objectKey []byte, part *metadata.Part) {
+		var segments []*extent.Segment
+		for _, segment := range part.Segments {
+			if isRequested[segment.ExtentId] {
+				segments = append(segments, segment.CloneVT())
+			}
+		}
+		if len(segments) == 0 {
+			return
+		}
+		row := &metadata.KeyValue{}
+		if !bytes.Equal(objectKey, previousKey) {
+			row.Key, previousKey = objectKey, objectKey
+		}
+		response.Rows, response.Parts = append(response.Rows, row), append(response.Parts, &metadata.Part{WriteId: bytes.Clone(part.WriteId), Segments: segments})
+	})
+	return response, err
 }

@@ -1,6 +1,7 @@
 package reclaim
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -12,6 +13,9 @@ import (
 
 // partsPerReferencePage bounds the time for which one request occupies a shard's leader.
 const partsPerReferencePage = 4096
+
+// partsPerOwnerPage also bounds the size of a response, which has a key for each part.
+const partsPerOwnerPage = 512
 
 func newReferenceRequest(query metadata.Query, startKey []byte) *metadata.ReadRequest {
 	span := keys.GetObjectSpan().Intersect(keys.Span{Start: startKey})
@@ -42,6 +46,26 @@ func (r *Reclaimer) ListExtentsOfKey(ctx context.Context, bucketID uint64, key s
 			return slices.Compact(ids), nil
 		}
 	}
+}
+
+// AppendOwners appends the keys in span that reference one of ids, in order. Further parts of the last of owners are added to it.
+func (r *Reclaimer) AppendOwners(ctx context.Context, owners []metadata.SegmentOwner, ids []uint64, span keys.Span) ([]metadata.SegmentOwner, error) {
+	for span = span.Intersect(keys.GetObjectSpan()); len(span.Start) > 0 && !span.IsEmpty(); {
+		request := newReferenceRequest(metadata.Query_QUERY_SEGMENT_OWNERS, span.Start)
+		request.EndKey, request.ExtentIds, request.Limit = span.End, ids, partsPerOwnerPage
+		response, err := r.shards.Read(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		for index, row := range response.Rows {
+			if len(row.Key) > 0 && (len(owners) == 0 || !bytes.Equal(row.Key, owners[len(owners)-1].Key)) {
+				owners = append(owners, metadata.SegmentOwner{Key: row.Key})
+			}
+			owners[len(owners)-1].Parts = append(owners[len(owners)-1].Parts, response.Parts[index])
+		}
+		span.Start = response.ResumeKey
+	}
+	return owners, nil
 }
 
 // FenceAndFindReferences examines one page of all objects, layouts and uploaded parts, from startKey or, if that is

@@ -84,7 +84,7 @@ var findingTemplates = [causeCount]Finding{
 	causeNoSpareVoter: {Severity: SeverityCritical,
 		Action: "Start the nodes that are down. Until then, stop no node and reboot no machine."},
 	causeDownZone: {Severity: SeverityWarning,
-		Action: "Start its nodes, or add three empty ones and decommission the old. Until then, restart at most one node at a time, and reboot no machine."},
+		Action: "Start its nodes, or add three empty ones and decommission the old. Until then, avoid restarts, and reboot no machine."},
 	causeDownNodes: {Severity: SeverityWarning,
 		Action: "Start each node that is down. If one will not return, add a node to its zone and run 'tyto decommission NAME'."},
 	causeSilentNodes: {Severity: SeverityWarning, Action: "Check their processes, and the network between them and this node."},

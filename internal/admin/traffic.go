@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -14,6 +15,8 @@ type TrafficReport struct {
 	ClusterID string `json:"cluster_id"`
 	// Node is the name of the node that has asked.
 	Node string `json:"node"`
+	// UnixMilliseconds is when it has asked.
+	UnixMilliseconds int64 `json:"unix_milliseconds"`
 	// Nodes are those of its cluster map.
 	Nodes []NodeTraffic `json:"nodes"`
 	// Findings is empty if every node has answered.
@@ -38,8 +41,10 @@ func (s *server) getTraffic(request *http.Request, _ struct{}) (*TrafficReport, 
 	if err != nil {
 		return nil, err
 	}
-	snapshot := inspector.View.Snapshot()
-	return buildTrafficReport(snapshot, inspector.View.SelfID(), client.CollectTraffic(request.Context(), snapshot.Nodes)), nil
+	snapshot, startTime := inspector.View.Snapshot(), time.Now()
+	report := buildTrafficReport(snapshot, inspector.View.SelfID(), client.CollectTraffic(request.Context(), snapshot.Nodes))
+	report.UnixMilliseconds = startTime.UnixMilli()
+	return report, nil
 }
 
 func buildTrafficReport(snapshot *topology.Snapshot, self topology.NodeID, trafficByName map[string]*control.Traffic) *TrafficReport {

@@ -178,7 +178,7 @@ func TestLostFragmentsNameTheirObjects(t *testing.T) {
 		cluster.startNodes(configs)
 		cluster.waitUntilEncoded()
 		configs = cluster.stopNodes(nineNodes)
-		for _, config := range configs[:len(configs)-1] {
+		for _, config := range configs {
 			for _, device := range config.Disks {
 				require.NoError(t, device.FS().RemoveAll(device.Join(store.FragmentDirectoryName)))
 			}

@@ -12,7 +12,7 @@
 | Two directories on one disk count as two disks | `TestKnownIssueDirectoriesOfOneFileSystemCountAsSeparateDisks` | A write uses both only if fewer than two zones have two writable nodes. A refusal would stop `tyto dev`, and miss partitions of one device |
 | A dishonest fsync; `--fault-injection` | No bug | A process cannot detect the first, and the second is off by default |
 | A journal without a free byte refuses DELETE | `TestKnownIssueJournalsWithoutFreeSpaceRefuseDeletions` | A deletion must be logged. Replicas leave the journal its reserve, but its own growth and other programs do not |
-| Nothing names the objects of a lost block, or the writes of a divergence | `TestKnownIssueStatusDoesNotNameLostObjects` | It needs a new command |
+| Nothing names the objects of a lost block, or the writes of a divergence | [Fixed later](naming-lost-objects.md) | It needed a new command |
 | A scrub does not count damage behind a read that timed out | [Fixed later](../bugs/scrub-misses-damage-behind-timeout.md) | The unit is rewritten unread, so it is intact afterwards. Counting every timeout reported damage after each pause |
 | `healthy` with a failed disk that has been repaired around | No bug | It means nine voters and five copies, and the status lists the disk |
 

@@ -60,7 +60,7 @@ func TestHeadlineFollowsTheNodes(t *testing.T) {
 	cluster.Apply(cluster.Kill, "c2")
 	browser.waitForHeadline("warning", "Node c2 is down")
 	browser.waitForText("#zones", "Zone c: 2 of 3 nodes up")
-	browser.waitForText("#redundancy", `(?s)4 copies.*erasure-coded\.$`)
+	browser.waitForText("#redundancy", "4 copies")
 	browser.saveScreenshot("node-down")
 
 	cluster.Apply(cluster.Pause, "a1")

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/prometheus/client_golang/prometheus"
@@ -73,7 +74,7 @@ func (s *stubNode) buildStatus() *admin.Status {
 }
 
 func (s *stubNode) buildTrafficReport() *admin.TrafficReport {
-	report := &admin.TrafficReport{ClusterID: "0123456789abcdef", Node: markup, Findings: []admin.Finding{}}
+	report := &admin.TrafficReport{ClusterID: "0123456789abcdef", Node: markup, UnixMilliseconds: time.Now().UnixMilli(), Findings: []admin.Finding{}}
 	traffic := &control.Traffic{Requests: float64(s.requestCount.Add(100)), LeaseHits: 1, AdminAddress: "127.0.0.1:9600"}
 	for index, node := range s.buildStatus().Nodes {
 		report.Nodes = append(report.Nodes, admin.NodeTraffic{Name: node.Name, Zone: node.Zone, Address: fmt.Sprintf("192.0.2.%d:9300", index), Traffic: traffic})

@@ -47,7 +47,7 @@ bucketFilter.addEventListener("input", render);
 setInterval(render, POLL_INTERVAL_MS);
 status.run("v1/status", POLL_INTERVAL_MS, render);
 buckets.run("v1/buckets", BUCKET_POLL_INTERVAL_MS, render);
-traffic.run("v1/traffic", POLL_INTERVAL_MS, (requestTime) => {
-  recordTraffic(requestTime, traffic.failure ? null : traffic.value);
+traffic.run("v1/traffic", POLL_INTERVAL_MS, () => {
+  recordTraffic(traffic.failure ? null : traffic.value);
   render();
 });

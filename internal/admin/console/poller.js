@@ -24,10 +24,10 @@ export class Poller {
     return this.value !== undefined && !this.failure && !this.isOverdue;
   }
 
-  /** Calls onResult with the performance.now() of each request, once that has ended. It never returns. */
+  /** Calls onResult after each request. It never returns. */
   async run(path, intervalMs, onResult) {
     for (;;) {
-      const requestTime = (this.#requestTime = performance.now());
+      this.#requestTime = performance.now();
       try {
         // The page's own URL may hold credentials, which fetch refuses.
         const response = await fetch(location.origin + location.pathname + path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
@@ -37,7 +37,7 @@ export class Poller {
         this.failure = { status: 0 };
       }
       this.#requestTime = null;
-      onResult(requestTime);
+      onResult();
       await new Promise((resolve) => setTimeout(resolve, intervalMs));
     }
   }

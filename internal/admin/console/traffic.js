@@ -20,15 +20,17 @@ const LEASE_TILE = ["leaseHitRate", "Records served under a lease", formatPercen
 
 /** @type {import("./rates.js").Reading | null} */
 let previousReading = null;
-/** @type {import("./rates.js").Rates[]} Each also has the time of its reading. */
+/** @type {import("./rates.js").Rates[]} Each also has the performance.now() of its arrival. */
 let history = [];
 /** The default coherence mode grants no leases. */
 let hasLeaseHits = false;
 
-/** Adds the report of a request that was sent at time. Without a report, the next one starts a new interval. */
-export function recordTraffic(time, report) {
-  const reading = report && { time, nodes: Object.fromEntries(report.nodes.filter((node) => node.traffic).map((node) => [node.name, node.traffic])) };
-  const hasInterval = reading && previousReading && time - previousReading.time <= 1000 * MAX_GAP_SECONDS;
+/** Without a report, the next one starts a new interval. Intervals are by the node's clock, because a request can wait for seconds. */
+export function recordTraffic(report) {
+  const time = performance.now();
+  const reading = report && { time: report.unix_milliseconds, nodes: Object.fromEntries(report.nodes.filter((node) => node.traffic).map((node) => [node.name, node.traffic])) };
+  const intervalMs = reading?.time - previousReading?.time;
+  const hasInterval = intervalMs > 0 && intervalMs <= 1000 * MAX_GAP_SECONDS;
   history = [...history.filter((rates) => time - rates.time < 1000 * HISTORY_SECONDS), { time, ...(hasInterval ? computeRates(previousReading, reading) : {}) }];
   hasLeaseHits ||= report?.nodes.some((node) => node.traffic?.lease_hits > 0);
   previousReading = reading;

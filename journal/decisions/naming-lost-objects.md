@@ -1,0 +1,41 @@
+# Naming the objects behind a loss
+
+## Problem
+
+The status counted unrecoverable extents and named diverged nodes. To learn which objects to write again, an operator had to run `tyto inspect` on every key.
+No index leads from an extent to its objects, because that would cost every write.
+
+## Options
+
+Only the last of each table was built, so the others have no numbers.
+
+| finding the objects of an extent | verdict |
+|---|---|
+| Read the owners' keys from the extent's frames | The frames are what is lost. |
+| Let the reference scan of repair return keys | It fences, it decides deletions (I12), and it does not run for a damaged block. A report should not change that code path. |
+| Name every object in an unrecoverable extent | An extent packs thousands of objects, and one bad block loses one. An operator would delete intact ones. |
+| **Scan the records without a fence, and verify each segment in those extents** | It changes nothing. A page first returns the extents that it references, so a request carries only the few lost ones, however many there are. |
+
+| when to search | verdict |
+|---|---|
+| In each status request | A search reads every record, and the console asks once a second. |
+| Continuously, on the leaders of the extent table | It needs a stored result, and each leader would scan all records. |
+| **On the node that is asked, in the background, while the status reports a loss** | A healthy cluster pays nothing. Several nodes that are asked each search; each pauses for half of the time. |
+
+| who sees keys | verdict |
+|---|---|
+| Every console user | That password is for dashboards, and could not read an object's name before. |
+| Only `admin` | A browser would keep the password that creates access keys. |
+| **A third user, `console-keys`** | It is read-only like `console`. |
+
+## What the first design missed
+
+- The status already leaked keys to the console's user: a shard's boundary is an object key in hex. Both boundaries now end after the bucket ID for that user, and the error of a search is hidden too.
+- A segment that is damaged in every replica can be readable, because a GET takes each block from any replica. So a segment that fails whole is verified again by blocks.
+- The first check of fragments counted the intact ones, as `tyto inspect` does. That would name an object whose own data fragment is intact while too many others are lost, so the search decodes as a GET does.
+- A disk that does not answer proves nothing, so such an object is `unverified`, not `lost`.
+
+## Divergence
+
+Two histories have no common record of what happened since they parted. The search lists a key if a diverged replica has a version and the cluster has an older one or none.
+So a key that the cluster has deleted since is listed too. A deletion that only the diverged side has looks like a later PUT on the serving side, and is not listed.

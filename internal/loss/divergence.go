@@ -20,9 +20,9 @@ const recordsPerPage = 1024
 var divergedPageMethod = rpc.NewMethod[metadata.ReadRequest, metadata.ReadResponse](0x0a01, rpc.ClassMetadata)
 
 // ServeDivergedPages answers the searches of all nodes with readPage.
-func ServeDivergedPages(transport *rpc.Transport, readPage func(*metadata.ReadRequest) (*metadata.ReadResponse, error)) {
-	divergedPageMethod.Handle(transport, func(_ context.Context, _ rpc.Peer, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
-		return readPage(newPageRequest(keys.GetObjectSpan().Intersect(request.GetSpan())))
+func ServeDivergedPages(transport *rpc.Transport, readPage func(context.Context, *metadata.ReadRequest) (*metadata.ReadResponse, error)) {
+	divergedPageMethod.Handle(transport, func(ctx context.Context, _ rpc.Peer, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
+		return readPage(ctx, newPageRequest(keys.GetObjectSpan().Intersect(request.GetSpan())))
 	})
 }
 

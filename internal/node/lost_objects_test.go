@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -18,7 +19,6 @@ import (
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/store"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/loss"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/object"
@@ -214,15 +214,36 @@ func TestConsoleUserSeesNoKey(t *testing.T) {
 	})
 }
 
-func TestKnownIssueClosedDivergedStoreNamesNoKeys(t *testing.T) {
+func TestStatusNamesTheWritesOfExcludedNodes(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		cluster.createOneObject()
 		cluster.isolate(fourSurvivors)
 		cluster.waitUntil(func() error { return cluster.putObject(fiveOthers[0], "bucket", "excluded", "content") })
-		cluster.forceRecovery("c3")
+		// The log has this command, which has no effect.
+		_, err := cluster.getObjects(fiveOthers[0]).PutObject(t.Context(), object.PutInput{Bucket: "bucket", Key: "key", Conditions: object.Conditions{IfNoneMatch: "*"}})
+		require.ErrorIs(t, err, object.ErrPreconditionFailed)
+		cluster.runFor(time.Second)
+		excluded := cluster.stopNodes(fiveOthers)
 		cluster.network.Heal()
-		cluster.waitUntil(func() error { return cluster.checkStatusContains("has diverged") })
-		cluster.runFor(30 * time.Second)
-		knownissue.ExpectFailure(t, admin.SearchLostObjects(t.Context(), cluster.nodes["c3"], func(loss.Object) {}))
+		cluster.forceRecovery("c3")
+		cluster.startNodes(excluded)
+		cluster.waitUntil(func() error {
+			if _, excludedShards := cluster.nodes[fiveOthers[0]].stores.ListClosedDivergedShards(); len(excludedShards) == 0 {
+				return fmt.Errorf("%s has no excluded store that has diverged", fiveOthers[0])
+			}
+			return nil
+		})
+		cluster.waitForLostObjects(loss.Object{Bucket: "bucket", Key: "excluded", Role: loss.RoleCurrent, State: loss.StateDiverged})
+
+		// The search has left the stores intact.
+		cluster.stopNodes(fourSurvivors)
+		cluster.startWithKeptStores(cluster.stopNodes(fiveOthers))
+		cluster.forceRecovery(fiveOthers[0])
+		cluster.waitUntil(func() error {
+			if actual := cluster.getContentOrError(fiveOthers[0], "bucket", "excluded"); actual != "content" {
+				return errors.New(actual)
+			}
+			return nil
+		})
 	})
 }

@@ -138,12 +138,7 @@ func (s *services) startLossSearch() {
 	}
 	s.lossSampler = loss.NewSampler(s.lossSearcher.Search)
 	n.startLoop(s.lossSampler.Run)
-	loss.ServeDivergedPages(n.transport, func(request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
-		if closedShards, excludedShards := n.stores.ListClosedDivergedShards(); len(closedShards)+len(excludedShards) > 0 {
-			return nil, errors.New("its diverged journal store is closed, so its keys cannot be listed")
-		}
-		return s.metadataServer.ReadLeaderlessPage(request)
-	})
+	s.startDivergedPageServer()
 }
 
 func (s *services) startGateway() {

@@ -39,3 +39,11 @@ Only the last of each table was built, so the others have no numbers.
 
 Two histories have no common record of what happened since they parted. The search lists a key if a diverged replica has a version and the cluster has an older one or none.
 So a key that the cluster has deleted since is listed too. A deletion that only the diverged side has looks like a later PUT on the serving side, and is not listed.
+
+After a forced recovery the diverged stores are closed, and their last writes are only in the log. The first version could not read them.
+
+| reading an excluded store | verdict |
+|---|---|
+| Open it as a store | It would send Raft messages, and change the only copy of that history. |
+| List the keys of the commands in its log | A conditional PUT that lost its race is in the log too, and every table format has those. |
+| **Apply the log to a batch that is never committed** | The state machine decides, as it would have. A split that is only in the log is skipped, so the later writes of its right half are missed. |

@@ -39,7 +39,8 @@ func getResumeKey(reader journal.Reader, request *metadata.ReadRequest, position
 	return resumeKey
 }
 
-func readRowPage(reader journal.Reader, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
+// ReadRowPage answers a QUERY_ROW_PAGE.
+func ReadRowPage(reader journal.Reader, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
 	response, pageSize := &metadata.ReadResponse{ResumeKey: getResumeKey(reader, request, nil)}, 0
 	return response, scanRows(reader, journal.Table(request.Table), request.GetSpan(), func(key, value []byte) error {
 		if len(response.Rows) >= int(request.Limit) || pageSize >= maxPageSize {

@@ -25,7 +25,7 @@ func (s *Machine) Read(reader journal.Reader, request *metadata.ReadRequest) (*m
 	case metadata.Query_QUERY_REVOCATION_FLOOR:
 		return readRevocationFloor(reader, request)
 	case metadata.Query_QUERY_ROW_PAGE:
-		return readRowPage(reader, request)
+		return ReadRowPage(reader, request)
 	case metadata.Query_QUERY_LIVENESS:
 		return readInSnapshot(reader, request, readLiveness)
 	case metadata.Query_QUERY_REFERENCE_PAGE:

@@ -2,6 +2,7 @@ package journalstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -86,4 +87,34 @@ func (m *Manager) compareClosedStores(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// These suit one sequential pass.
+const closedStoreCacheBytes, closedStoreMaxOpenFiles = 8 << 20, 32
+
+// OpenClosedDivergedStores opens the excluded stores that have diverged, which nothing else opens again. The caller closes the
+// result, also with an error. It is an error if another diverged store is closed, because the node may reopen that at any time.
+func (m *Manager) OpenClosedDivergedStores() (stores []*journal.ClosedStore, err error) {
+	if closedShards, _ := m.ListClosedDivergedShards(); len(closedShards) > 0 {
+		return nil, fmt.Errorf("the journal store with the diverged shards %v has failed or was replaced", closedShards)
+	}
+	excluded := m.divergedStores.getAll()
+	maps.DeleteFunc(excluded, func(_ uint64, store divergedStore) bool { return !store.IsExcluded })
+	for _, directory := range m.ListDirectories() {
+		if _, isExcluded := excluded[directory.Nonce]; !isExcluded {
+			continue
+		}
+		delete(excluded, directory.Nonce)
+		config := m.membership.BuildStoreConfig(m.getStoreID(directory), directory)
+		config.CacheBytes, config.MaxOpenFiles = closedStoreCacheBytes, closedStoreMaxOpenFiles
+		store, err := journal.OpenClosedStore(config)
+		if err != nil {
+			return stores, fmt.Errorf("read the excluded journal store %s: %w", directory.GetPath(), err)
+		}
+		stores = append(stores, store)
+	}
+	if len(excluded) > 0 {
+		return stores, errors.New("a diverged journal store is on no working disk")
+	}
+	return stores, nil
 }

@@ -26,6 +26,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [The size of the cluster map](decisions/cluster-map-size.md)
 - [The default coherence mode](decisions/coherence-modes.md)
 - [The coherence protocol: what differs from the starting design](decisions/coherence-protocol.md)
+- [A console that says what is wrong](decisions/console-headline.md)
 - [Mutants that failed CI on correct code](decisions/deterministic-mutants.md)
 - [Keeping and reporting a diverged history](decisions/divergence.md)
 - [Refusing a downgrade](decisions/downgrade-refusal.md)
@@ -57,6 +58,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Levelling the leaders by load](decisions/load-levelling.md)
 - [Relays for a popular key](decisions/lookup-relays.md)
 - [Why a lookup waits longer than a call](decisions/lookup-waits.md)
+- [Naming the objects behind a loss](decisions/naming-lost-objects.md)
 - [Spreading a new bucket](decisions/new-bucket.md)
 - [Running beside one release, and opening the disks of all](decisions/old-releases.md)
 - [The admin API, the console and the config file](decisions/operator-interfaces.md)

@@ -57,7 +57,7 @@ func (s *Service) commitCompletion(ctx context.Context, input *CompleteUploadInp
 		receipt, err := s.metadata.CompleteUpload(ctx, input.Bucket, input.Key, id, record, parts, conditions)
 		if err == nil {
 			output := toWriteOutput(record)
-			output.VersionID, output.Expiration = FormatVersionID(receipt.VersionID), s.findExpiration(input.Bucket, input.Key, record)
+			output.VersionID, output.Expiration = FormatVersionID(receipt.VersionID), s.findExpiration(ctx, input.Bucket, input.Key, record)
 			return output, nil
 		}
 		// A concurrent request replaced a part or ended the upload; the next listing tells which.

@@ -133,7 +133,7 @@ func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput, condi
 			update.WriteId, update.Revision = receipt.VersionID, 0
 		}
 		output, update.Size = toWriteOutput(record), record.Size
-		output.Expiration = s.findExpiration(input.Bucket, input.Key, update)
+		output.Expiration = s.findExpiration(ctx, input.Bucket, input.Key, update)
 		output.VersionID, output.SourceVersionID = FormatVersionID(receipt.VersionID), cmp.Or(input.Source.VersionID, source.VersionID)
 		output.ModificationTime = s.resolveStoredTime(ctx, input.Bucket, input.Key, update, receipt.StoredTime)
 		return nil

@@ -16,9 +16,9 @@ func (s *Service) DeleteObject(ctx context.Context, bucket string, deletion Dele
 	if err != nil {
 		return DeletionResult{Err: err}
 	}
-	// Only the ID of a null version does not show whether it is a marker.
+	// Only the ID of a null version does not show whether it is a marker. The cached bucket may be from before its versioning.
 	var nullVersion *metadata.Object
-	if deletion.VersionID == NullVersionID && s.metadata.IsVersioned(bucket) {
+	if deletion.VersionID == NullVersionID {
 		nullVersion, _ = s.metadata.ReadVersion(ctx, bucket, deletion.Key, request.VersionID)
 	}
 	result := s.finishDeletion(ctx, bucket, request, s.metadata.DeleteVersion(ctx, bucket, request))

@@ -64,9 +64,10 @@ func (s *Service) SetLifecycle(ctx context.Context, bucketName string, configura
 }
 
 // findExpiration returns when version expires as the current one, under the rules that the gateway has cached. A shard
-// has just accepted their generation.
-func (s *Service) findExpiration(bucketName, key string, version *metadata.Object) (deadline lifecycle.Deadline) {
-	bucket := s.metadata.FindCachedBucket(bucketName)
+// has just accepted their generation. If the cache was emptied since and the bucket cannot be read, the request keeps its
+// result, without a deadline.
+func (s *Service) findExpiration(ctx context.Context, bucketName, key string, version *metadata.Object) (deadline lifecycle.Deadline) {
+	bucket, _ := s.metadata.ResolveBucket(ctx, bucketName)
 	if len(bucket.GetConfiguration()) == 0 || !version.IsLatest() {
 		return deadline
 	}
@@ -78,9 +79,9 @@ func (s *Service) findExpiration(bucketName, key string, version *metadata.Objec
 }
 
 // describeUpload adds the expiration to toUpload, under the rules that findExpiration uses.
-func (s *Service) describeUpload(bucketName, key string, record *metadata.Upload) Upload {
+func (s *Service) describeUpload(ctx context.Context, bucketName, key string, record *metadata.Upload) Upload {
 	upload := toUpload(key, record)
-	if bucket := s.metadata.FindCachedBucket(bucketName); bucket != nil {
+	if bucket, err := s.metadata.ResolveBucket(ctx, bucketName); err == nil {
 		if policy := s.findPolicy(bucket); policy != nil {
 			upload.Expiration, _ = policy.FindDeadline(lifecycle.IncompleteUpload, &lifecycle.Candidate{Key: key, StartTime: record.CreatedTime})
 		}

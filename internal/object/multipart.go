@@ -30,7 +30,7 @@ func (s *Service) CreateUpload(ctx context.Context, input CreateUploadInput) (Up
 	if err := s.metadata.CreateUpload(ctx, input.Bucket, input.Key, record); err != nil {
 		return Upload{}, translateError(err)
 	}
-	return s.describeUpload(input.Bucket, input.Key, record), nil
+	return s.describeUpload(ctx, input.Bucket, input.Key, record), nil
 }
 
 // resolveChecksumType applies the S3 rules: only a CRC can be combined into a full-object checksum, and
@@ -96,7 +96,7 @@ func (s *Service) ListParts(ctx context.Context, name UploadName, page PartPage)
 	if err != nil {
 		return ListPartsOutput{}, translateError(err)
 	}
-	output := ListPartsOutput{Upload: s.describeUpload(name.Bucket, name.Key, listed.Upload)}
+	output := ListPartsOutput{Upload: s.describeUpload(ctx, name.Bucket, name.Key, listed.Upload)}
 	for _, part := range listed.Parts {
 		output.Parts = append(output.Parts, toPart(part))
 		output.IsTruncated, output.NextPartNumberMarker = listed.IsTruncated, int(part.Number)

@@ -166,7 +166,7 @@ func (s *Service) selectBytes(ctx context.Context, input *GetInput, record *meta
 	if err := checkCustomerKey(record.Encryption, input.CustomerKey); err != nil && !input.IgnoresCustomerKey {
 		return err
 	}
-	*output = GetOutput{Info: toInfo(record), Length: int64(record.Size), record: record, Expiration: s.findExpiration(input.Bucket, input.Key, record)}
+	*output = GetOutput{Info: toInfo(record), Length: int64(record.Size), record: record, Expiration: s.findExpiration(ctx, input.Bucket, input.Key, record)}
 	output.VersionID = cmp.Or(input.VersionID, output.VersionID)
 	if failpoint.IsEnabled("omit-last-byte") {
 		output.Length = max(0, output.Length-1)

@@ -2,6 +2,7 @@ package object
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -120,12 +121,17 @@ func (s *Service) selectVersion(ctx context.Context, bucket, key string, version
 	switch {
 	case err == nil && (versionID == nil || bytes.Equal(current.GetVersionID(), versionID)):
 		return current, nil
-	case err != nil && (!errors.Is(err, metadata.ErrNoSuchKey) || versionID == nil && !s.metadata.IsVersioned(bucket)):
+	case err != nil && !errors.Is(err, metadata.ErrNoSuchKey):
 		return nil, err
+	case err != nil && len(versionID) <= len(metadata.NullVersionID):
+		// Without versioning, an absent key has neither a delete marker nor a null version.
+		if isVersioned, bucketErr := s.metadata.IsVersioned(ctx, bucket); !isVersioned {
+			return nil, cmp.Or(bucketErr, err)
+		}
 	}
 	version, err := s.metadata.ReadVersion(ctx, bucket, key, versionID)
 	switch {
-	case errors.Is(err, metadata.ErrNoSuchKey) && versionID != nil && (len(versionID) > 1 || s.metadata.IsVersioned(bucket)):
+	case errors.Is(err, metadata.ErrNoSuchKey) && versionID != nil:
 		return nil, ErrNoSuchVersion.WithField("VersionId", FormatVersionID(versionID))
 	case err != nil || !version.IsDeleteMarker:
 		return version, err

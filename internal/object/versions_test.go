@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/lifecycle"
+	"github.com/tyto-store/tyto/internal/metadata"
 )
 
 // setVersioning uses the reader, so that the writer has the earlier configuration in its cache.
@@ -214,5 +217,30 @@ func TestRetryReportsTheVersionOfTheFirstAttempt(t *testing.T) {
 		}
 		completion := f.uploadParts(CreateUploadInput{Key: "key"}, generateBytes(1))
 		require.Equal(f, f.complete(completion).VersionID, f.complete(completion).VersionID)
+	})
+}
+
+// A gateway forgets its buckets when it has missed many maps, also between two steps of a request.
+func TestResultsDoNotDependOnTheCacheOfBuckets(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		require.NoError(f, f.writer.SetLifecycle(background, testBucket, &lifecycle.Configuration{Rules: []*lifecycle.Rule{
+			{Id: "rule", IsEnabled: true, Prefix: new(""), Expiration: &lifecycle.Expiration{Days: new(int32(1))}},
+		}}))
+		f.reader.metadata.ForgetBuckets()
+		require.Equal(f, "rule", f.reader.findExpiration(background, testBucket, "key", &metadata.Object{}).RuleID)
+
+		f.deleteVersion("key", "") // The writer caches the bucket without versioning.
+		f.setVersioning(VersioningSuspended)
+		require.NoError(f, f.reader.DeleteObject(background, testBucket, Deletion{Key: "key"}).Err)
+		require.Equal(f, NullVersionID, f.deleteVersion("key", NullVersionID))
+
+		f.reader.metadata.ForgetBuckets()
+		_, err := f.reader.selectVersion(background, testBucket, "key", metadata.NullVersionID, nil, metadata.ErrNoSuchKey)
+		require.ErrorIs(f, err, ErrNoSuchVersion)
+		f.deleteVersion("key", "")
+		f.reader.metadata.ForgetBuckets()
+		_, err = f.reader.selectVersion(background, testBucket, "key", nil, nil, metadata.ErrNoSuchKey)
+		failure, isClassified := errors.AsType[*Error](err)
+		require.True(f, isClassified && failure.DeleteMarker != nil, err)
 	})
 }

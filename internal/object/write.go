@@ -262,7 +262,7 @@ func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *met
 		return WriteOutput{}, err
 	}
 	output := toWriteOutput(record)
-	output.Expiration = s.findExpiration(target.bucket, target.key, record)
+	output.Expiration = s.findExpiration(ctx, target.bucket, target.key, record)
 	if target.readsStoredTime {
 		output.ModificationTime = s.resolveStoredTime(ctx, target.bucket, target.key, record, receipt.StoredTime)
 	}

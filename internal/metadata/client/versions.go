@@ -65,10 +65,10 @@ func (c *Client) addressCommand(command *metadata.Command, bucket *metadata.Buck
 	return nil
 }
 
-// IsVersioned reports whether the cached bucket has versioning. That is current after a request that found a key absent.
-func (c *Client) IsVersioned(bucketName string) bool {
-	bucket := c.buckets.find(bucketName)
-	return bucket != nil && bucket.GetVersioning() != metadata.Versioning_VERSIONING_UNSPECIFIED
+// IsVersioned reports whether the bucket of ResolveBucket has versioning. That is current after a request that found a key absent.
+func (c *Client) IsVersioned(ctx context.Context, bucketName string) (bool, error) {
+	bucket, err := c.ResolveBucket(ctx, bucketName)
+	return err == nil && bucket.GetVersioning() != metadata.Versioning_VERSIONING_UNSPECIFIED, err
 }
 
 // ReadVersion returns the version of key with versionID or, if that is nil, the newest. Either can be a delete marker. It bypasses

@@ -72,6 +72,8 @@ func (c *Client) replaceConfiguration(ctx context.Context, bucket *metadata.Buck
 			return err
 		}
 	}
+	// Every shard refuses the cached bucket by now.
+	c.buckets.set(bucket.Name, nil, 0)
 	return closure.reopen(ctx, configuration)
 }
 

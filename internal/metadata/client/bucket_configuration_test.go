@@ -196,3 +196,14 @@ func TestRefusedConfigurationChangeLeavesTheBucketOpen(t *testing.T) {
 		require.True(f.t, f.bucket.EqualVT(f.getBucket(f.other)))
 	})
 }
+
+func TestGatewayForgetsTheConfigurationThatItHasReplaced(t *testing.T) {
+	t.Parallel()
+	runInCluster(t, nil, func(f *fixture) {
+		f.getBucket(f.client)
+		require.NoError(f.t, appendToConfiguration(f.ctx, f.client, "new"))
+		resolved, err := f.client.ResolveBucket(f.ctx, bucketName)
+		require.NoError(f.t, err)
+		require.Equal(f.t, "new", string(resolved.Configuration))
+	})
+}

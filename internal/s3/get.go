@@ -83,6 +83,7 @@ func (c *call) readObject(input object.GetInput) (object.GetOutput, error) {
 }
 
 func (c *call) respondObject(input *object.GetInput, output *object.GetOutput) error {
+	returnsTags := len(output.Tags) > 0 && c.shouldReturnTags(input.VersionID)
 	if err := c.confirmAccess(); err != nil {
 		if output.Body != nil {
 			_ = output.Body.Close()
@@ -100,6 +101,9 @@ func (c *call) respondObject(input *object.GetInput, output *object.GetOutput) e
 	}
 	if len(output.Tags) > 0 {
 		c.addCountHeader("x-amz-tagging-count", output.Tags.Len())
+	}
+	if returnsTags {
+		c.exchange.AddHeader("x-amz-tagging", encodeTags(output.Tags))
 	}
 	if input.PartNumber > 0 && output.ETag.PartCount > 0 {
 		c.addCountHeader("x-amz-mp-parts-count", output.ETag.PartCount)

@@ -49,11 +49,21 @@ func (d document) objectMetadata(metadata *object.ListedMetadata) document {
 	if !hasContentType {
 		d = d.text("content-type", defaultContentType)
 	}
-	var tags []byte
-	for name, value := range metadata.Tags.All() {
-		tags = appendEscapedPair(tags, string(name), string(value))
+	return d.close("UserMetadata").optionalText("UserTags", encodeTags(metadata.Tags)).optionalText("OtherHeaders", string(otherHeaders))
+}
+
+// encodeTags returns tags as a query string, which is the format of x-amz-tagging.
+func encodeTags(tags object.Pairs) string {
+	var query []byte
+	for name, value := range tags.All() {
+		query = appendEscapedPair(query, string(name), string(value))
 	}
-	return d.close("UserMetadata").optionalText("UserTags", string(tags)).optionalText("OtherHeaders", string(otherHeaders))
+	return string(query)
+}
+
+// shouldReturnTags implements MinIO's extension by which mc reads an object together with its tags.
+func (c *call) shouldReturnTags(versionID string) bool {
+	return c.getHeader("x-amz-tagging-directive") == "ACCESS" && c.mayListMetadata(c.key, versionID)
 }
 
 // appendEscapedPair extends a query string.

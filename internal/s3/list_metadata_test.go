@@ -1,7 +1,9 @@
 package s3
 
 import (
+	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,5 +28,22 @@ func TestListingWithMetadata(t *testing.T) {
 
 		require.Equal(t, "AccessDenied", server.send(testRequest{line: line, key: server.createKey("read:lake/data/plain")}).code)
 		require.Empty(t, store.takeCalls())
+	}
+}
+
+func TestReadReturnsTagsOnRequestToThoseWhoMayReadThem(t *testing.T) {
+	store := &recordingStore{}
+	store.get.Tags = createPairs("a b", "c+d", "e", "\r\n")
+	server := startServer(t, Config{Objects: store})
+	onlyObjects := server.createSession(time.Hour, formatStatement("Allow", "GetObject", "lake/*", ""))
+	for _, line := range []string{"GET /lake/key", "HEAD /lake/key"} {
+		plain := testRequest{line: line}
+		withDirective := plain.withHeaders("x-amz-tagging-directive: ACCESS")
+		require.Equal(t, "a%20b=c%2Bd&e=%0D%0A", server.send(withDirective).header.Get("x-amz-tagging"))
+		for _, request := range []testRequest{plain, withDirective.withSession(onlyObjects)} {
+			response := server.send(request)
+			require.Equal(t, http.StatusOK, response.status)
+			require.Empty(t, response.header.Get("x-amz-tagging"))
+		}
 	}
 }

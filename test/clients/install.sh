@@ -6,7 +6,7 @@ set -euo pipefail
 cd "$(dirname "$0")"
 environments=${TYTO_CLIENT_ENVIRONMENTS:-${XDG_CACHE_HOME:-$HOME/.cache}/tyto/client-environments}
 
-for name in clients iceberg tools opentofu; do
+for name in clients iceberg tools opentofu minio; do
   prefix=$environments/$name specification=environment-$name.yml
   if ! cmp -s "$specification" "$prefix/installed.yml"; then
     rm -rf "$prefix"

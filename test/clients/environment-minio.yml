@@ -1,0 +1,4 @@
+# The server from and to which test_migration.py copies.
+channels: [conda-forge, nodefaults]
+dependencies:
+  - minio-server=2025.01.20.14.49.07

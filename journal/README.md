@@ -269,6 +269,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [After a second rebuild, the status listed the voters of the first](bugs/map-of-earlier-rebuild-keeps-its-voters.md)
 - [Five faults of the marker](bugs/marker-faults.md)
 - [Markers from before a downgrade vouched for a rolled-back zone](bugs/marker-outlives-downgrade.md)
+- [`mc mirror -a` dropped the tags of objects that it copied out of Tyto](bugs/mc-mirror-drops-tags.md)
 - [An extent with a misleading sample could wait for its measurement for ever](bugs/measurements-starve.md)
 - [After a merge, a key's only version could fail a condition on its own date](bugs/merge-raises-tombstone-floor.md)
 - [A voter that missed 18 generations of splits could not complete a majority](bugs/missed-ancestor-splits.md)

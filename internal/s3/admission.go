@@ -20,9 +20,13 @@ const (
 	slotsPerThread = 128
 	// A request holds its slot for one or two periods at most. After that it is waiting for a slow
 	// client or a failed shard rather than using the node, and must not keep others out. A period must
-	// exceed the latency with every slot in use, or the slots limit nothing.
+	// exceed the latency with every slot in use, or the slots limit nothing. So these are the shortest periods,
+	// and a period lasts for the mean latency of the served requests, up to maxSlotPeriod.
 	readSlotPeriod  = 125 * time.Millisecond
 	writeSlotPeriod = time.Second
+	maxSlotPeriod   = 4 * time.Second
+	// latencySampleCount is the inverse of a request's weight in that mean.
+	latencySampleCount = 32
 	// queueTimeout and the timeout of package object are together under five seconds.
 	queueTimeout = 400 * time.Millisecond
 	// Once the oldest waiter has waited for maxFairWait, the newest goes first, so that the requests that
@@ -32,8 +36,11 @@ const (
 
 // admissionController admits requests. Unless overload is sustained, that costs one atomic addition each way.
 type admissionController struct {
-	slotCount  int
-	slotPeriod time.Duration
+	slotCount     int
+	minSlotPeriod time.Duration
+	// servedLatency is sampled only while demand exceeds the slots. It leaves out the requests that fail, so it
+	// tells a slow node from a failed shard.
+	servedLatency flow.MovingMean
 	// demand counts the requests that are admitted, or wait for a slot or for their refusal.
 	demand    limit
 	maxDemand int64
@@ -43,8 +50,9 @@ type admissionController struct {
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
-	// period numbers the current slotPeriod, from 1.
-	period int64
+	// period numbers the period that began at periodStart, from 1.
+	period      int64
+	periodStart time.Time
 	// current and previous count the slots that were taken in this period and in the one before.
 	current, previous int
 	// waiters holds *waiter, oldest first.
@@ -64,16 +72,18 @@ type permit struct {
 	// period is that of the slot, or 0 if the request needed none.
 	period      int64
 	reserveSlot allocation
+	// admittedAt is zero unless the request's latency is a sample of servedLatency.
+	admittedAt time.Time
 }
 
 // newAdmissionControllers returns two controllers with slotCount slots each, which share one overloadDetector.
 func newAdmissionControllers(slotCount int) (readAdmission, writeAdmission *admissionController) {
 	overload := &overloadDetector{origin: time.Now(), maxDemand: int64(slotCount)}
-	readAdmission = &admissionController{slotCount: slotCount, slotPeriod: readSlotPeriod, overload: overload}
-	writeAdmission = &admissionController{slotCount: slotCount, slotPeriod: writeSlotPeriod, overload: overload}
+	readAdmission = &admissionController{slotCount: slotCount, minSlotPeriod: readSlotPeriod, overload: overload}
+	writeAdmission = &admissionController{slotCount: slotCount, minSlotPeriod: writeSlotPeriod, overload: overload}
 	overload.demands = [2]*limit{&readAdmission.demand, &writeAdmission.demand}
 	for _, a := range []*admissionController{readAdmission, writeAdmission} {
-		a.maxDemand = maxActiveRequests
+		a.maxDemand, a.period, a.periodStart = maxActiveRequests, 1, overload.origin
 		a.reserveSlots.used.Store(int64(slotCount - slotCount/reserveDivisor))
 	}
 	return readAdmission, writeAdmission
@@ -95,15 +105,19 @@ func (a *admissionController) acquirePermit(accessKeyID string, now time.Time) (
 		return permit{}, false
 	}
 	if !a.overload.checkOverload(now) {
-		return permit{controller: a, demand: demand}, true
+		admitted := permit{controller: a, demand: demand}
+		if a.overload.excessTime.Load() > 0 {
+			admitted.admittedAt = now
+		}
+		return admitted, true
 	}
 	if slot, isAcquired := a.reserveSlots.tryAcquire(accessKeyID, 1, int64(a.slotCount)); isAcquired {
 		a.overload.countAdmission()
-		return permit{controller: a, demand: demand, reserveSlot: slot}, true
+		return permit{controller: a, demand: demand, reserveSlot: slot, admittedAt: now}, true
 	}
 	if period := a.waitForSlot(now); period != 0 {
 		a.overload.countAdmission()
-		return permit{controller: a, demand: demand, period: period}, true
+		return permit{controller: a, demand: demand, period: period, admittedAt: time.Now()}, true
 	}
 	time.Sleep(time.Until(now.Add(a.overload.getRefusalDelay())))
 	demand.release()
@@ -138,19 +152,28 @@ func (a *admissionController) waitForSlot(now time.Time) (period int64) {
 
 func (a *admissionController) grantSlotsLocked() {
 	now := time.Now()
-	period := int64(now.Sub(a.overload.origin)/a.slotPeriod) + 1
-	for range min(period-a.period, 2) {
+	length := max(a.minSlotPeriod, a.servedLatency.Get())
+	endedCount := now.Sub(a.periodStart) / length
+	for range min(endedCount, 2) {
 		a.current, a.previous = 0, a.current
 	}
-	a.period = period
+	a.period, a.periodStart = a.period+int64(endedCount), a.periodStart.Add(endedCount*length)
 	for a.waiters.Len() > 0 && a.current+a.previous < a.slotCount {
 		next := a.waiters.Front()
 		if now.Sub(next.Value.(*waiter).arrival) > maxFairWait {
 			next = a.waiters.Back()
 		}
 		a.current++
-		a.waiters.Remove(next).(*waiter).granted <- period
+		a.waiters.Remove(next).(*waiter).granted <- a.period
 	}
+}
+
+// releaseServed is release for a request that has its result, which may be a client's error.
+func (t *permit) releaseServed() {
+	if !t.admittedAt.IsZero() {
+		t.controller.servedLatency.AddSample(min(time.Since(t.admittedAt), maxSlotPeriod), latencySampleCount)
+	}
+	t.release()
 }
 
 // release ends the admission. It may be called again.
@@ -165,6 +188,7 @@ func (t *permit) release() {
 // releaseSlot is for a request that becomes a long transfer, which the storage layer's memory budgets pace.
 func (t *permit) releaseSlot() {
 	t.reserveSlot.release()
+	t.admittedAt = time.Time{}
 	a, period := t.controller, t.period
 	if t.period = 0; period == 0 {
 		return

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/httpserver"
 )
 
 const testSlotCount = 20
@@ -35,7 +37,7 @@ func offerLoad(t *testing.T, interval, duration time.Duration, serve func(index 
 			outcomes := &results.refused
 			if isAdmitted {
 				serve(index)
-				admission.release()
+				admission.releaseServed()
 				outcomes = &results.served
 			}
 			results.mutex.Lock()
@@ -87,7 +89,7 @@ func TestClientsWithoutBackoffGetFewRefusals(t *testing.T) {
 					counter := &refusedCount
 					if isAdmitted {
 						serve(0)
-						admission.release()
+						admission.releaseServed()
 						counter = &servedCount
 					}
 					if elapsed := time.Since(start); elapsed > 10*time.Second && elapsed < 20*time.Second {
@@ -144,6 +146,39 @@ func TestStalledRequestsDoNotKeepOthersOut(t *testing.T) {
 		})
 		require.Empty(t, actual.refused)
 	})
+}
+
+func TestNodeWithTooLittleCPUAdmitsWhatItServes(t *testing.T) {
+	// The backend completes 40 requests a second, and slots that expired after readSlotPeriod would admit 80.
+	const costFactor, expectedRate = 25, 40
+	for duration, maxLatency := range map[time.Duration]time.Duration{10 * time.Second: 4500 * time.Millisecond, 30 * time.Second: time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			serve := startBackend()
+			actual := offerLoad(t, 5*time.Millisecond, duration, func(int) {
+				for range costFactor {
+					serve(0)
+				}
+			})
+			require.LessOrEqual(t, len(actual.served), expectedRate+testSlotCount, "after %v", duration)
+			for _, latency := range actual.served {
+				require.Less(t, latency, maxLatency, "after %v", duration)
+			}
+			if duration > 10*time.Second {
+				require.InDelta(t, expectedRate, len(actual.served), 5)
+			}
+		})
+	}
+}
+
+func TestOnlyServedRequestsLengthenTheSlotPeriod(t *testing.T) {
+	for status, expected := range map[int]time.Duration{
+		http.StatusOK: maxSlotPeriod / latencySampleCount, http.StatusNotFound: maxSlotPeriod / latencySampleCount, http.StatusServiceUnavailable: 0,
+	} {
+		a, _ := newAdmissionControllers(testSlotCount)
+		c := &call{exchange: &httpserver.Exchange{}, permit: permit{controller: a, admittedAt: time.Now().Add(-time.Minute)}}
+		c.beginResponse(status, 0)
+		require.Equal(t, expected, a.servedLatency.Get(), "status %d", status)
+	}
 }
 
 func TestOneAccessKeyCannotHoldEverySlot(t *testing.T) {

@@ -238,7 +238,11 @@ func (c *call) parseCountParameter(name string, fallback int) (int, error) {
 // beginResponse records the outcome. It leaves admission first, so a client that is slow to read its
 // response holds nothing that another request needs.
 func (c *call) beginResponse(status int, length int64) {
-	c.permit.release()
+	if status < http.StatusInternalServerError {
+		c.permit.releaseServed()
+	} else {
+		c.permit.release()
+	}
 	c.addCORSHeaders(status)
 	c.status, c.sentBytes = status, length
 }

@@ -2,19 +2,16 @@ package s3
 
 import (
 	"bufio"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/flow"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -95,25 +92,6 @@ func TestUnreadListingsCountAgainstTheDocumentBudget(t *testing.T) {
 		status = string(statusLine)
 	}
 	require.Equal(t, http.StatusOK, server.send(testRequest{line: "GET /lake", key: otherKey}).status)
-}
-
-// Slots expire, so that requests for a failed shard do not keep others out. A node that completes fewer requests than
-// the expiry admits queues the rest, until they reach their deadline of 4.5 s and get ServiceUnavailable.
-func TestKnownIssueNodeWithTooLittleCPUAdmitsMoreThanItServes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		serve := startBackend()
-		const costFactor = 25 // The backend completes 40 requests a second, and the expiry admits 80.
-		actual := offerLoad(t, 5*time.Millisecond, 10*time.Second, func(index int) {
-			for range costFactor {
-				serve(index)
-			}
-		})
-		var violation error
-		if slowest := actual.served[len(actual.served)-1]; slowest > 4500*time.Millisecond {
-			violation = fmt.Errorf("an admitted request took %v; expected SlowDown or a result before the deadline", slowest)
-		}
-		knownissue.ExpectFailure(t, violation)
-	})
 }
 
 func TestExhaustedMemoryAdmitsOnlyAFewRequests(t *testing.T) {

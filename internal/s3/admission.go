@@ -78,11 +78,11 @@ type permit struct {
 
 // newAdmissionControllers returns two controllers with slotCount slots each, which share one overloadDetector.
 func newAdmissionControllers(slotCount int) (readAdmission, writeAdmission *admissionController) {
-	overload := &overloadDetector{origin: time.Now(), maxDemand: int64(slotCount)}
+	overload := &overloadDetector{origin: time.Now(), maxDemand: int64(slotCount), slots: newSlotScaler(slotCount)}
 	readAdmission = &admissionController{slotCount: slotCount, minSlotPeriod: readSlotPeriod, overload: overload}
 	writeAdmission = &admissionController{slotCount: slotCount, minSlotPeriod: writeSlotPeriod, overload: overload}
-	overload.demands = [2]*limit{&readAdmission.demand, &writeAdmission.demand}
-	for _, a := range []*admissionController{readAdmission, writeAdmission} {
+	overload.controllers = [2]*admissionController{readAdmission, writeAdmission}
+	for _, a := range overload.controllers {
 		a.maxDemand, a.period, a.periodStart = maxActiveRequests, 1, overload.origin
 		a.reserveSlots.used.Store(int64(slotCount - slotCount/reserveDivisor))
 	}
@@ -127,7 +127,7 @@ func (a *admissionController) acquirePermit(accessKeyID string, now time.Time) (
 // waitForSlot returns the period of the slot, or 0 after queueTimeout.
 func (a *admissionController) waitForSlot(now time.Time) (period int64) {
 	a.mutex.Lock()
-	if a.grantSlotsLocked(); a.current+a.previous < a.slotCount {
+	if a.grantSlotsLocked(); a.hasFreeSlotLocked() {
 		defer a.mutex.Unlock()
 		a.current++
 		return a.period
@@ -150,6 +150,10 @@ func (a *admissionController) waitForSlot(now time.Time) (period int64) {
 	return 0
 }
 
+func (a *admissionController) hasFreeSlotLocked() bool {
+	return a.current+a.previous < a.overload.slots.getSlotCount()
+}
+
 func (a *admissionController) grantSlotsLocked() {
 	now := time.Now()
 	length := max(a.minSlotPeriod, a.servedLatency.Get())
@@ -158,7 +162,7 @@ func (a *admissionController) grantSlotsLocked() {
 		a.current, a.previous = 0, a.current
 	}
 	a.period, a.periodStart = a.period+int64(endedCount), a.periodStart.Add(endedCount*length)
-	for a.waiters.Len() > 0 && a.current+a.previous < a.slotCount {
+	for a.waiters.Len() > 0 && a.hasFreeSlotLocked() {
 		next := a.waiters.Front()
 		if now.Sub(next.Value.(*waiter).arrival) > maxFairWait {
 			next = a.waiters.Back()
@@ -172,6 +176,7 @@ func (a *admissionController) grantSlotsLocked() {
 func (t *permit) releaseServed() {
 	if !t.admittedAt.IsZero() {
 		t.controller.servedLatency.AddSample(min(time.Since(t.admittedAt), maxSlotPeriod), latencySampleCount)
+		t.controller.overload.hasServed.Store(true)
 	}
 	t.release()
 }

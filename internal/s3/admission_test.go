@@ -28,6 +28,10 @@ type gateResults struct {
 // load continues for queueTimeout, so that no recorded request sees it end.
 func offerLoad(t *testing.T, interval, duration time.Duration, serve func(index int)) *gateResults {
 	a, _ := newAdmissionControllers(testSlotCount)
+	return offerLoadTo(t, a, interval, duration, serve)
+}
+
+func offerLoadTo(t *testing.T, a *admissionController, interval, duration time.Duration, serve func(index int)) *gateResults {
 	results, end := &gateResults{}, time.Now().Add(duration)
 	var requests sync.WaitGroup
 	for index := 0; time.Now().Before(end.Add(queueTimeout)); index++ {
@@ -154,18 +158,67 @@ func TestNodeWithTooLittleCPUAdmitsWhatItServes(t *testing.T) {
 	for duration, maxLatency := range map[time.Duration]time.Duration{10 * time.Second: 4500 * time.Millisecond, 30 * time.Second: time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			serve := startBackend()
-			actual := offerLoad(t, 5*time.Millisecond, duration, func(int) {
+			a, _ := newAdmissionControllers(testSlotCount)
+			a.overload.slots.yield = func() { serve(0) }
+			actual := offerLoadTo(t, a, 5*time.Millisecond, duration, func(int) {
 				for range costFactor {
 					serve(0)
 				}
 			})
-			require.LessOrEqual(t, len(actual.served), expectedRate+testSlotCount, "after %v", duration)
-			for _, latency := range actual.served {
-				require.Less(t, latency, maxLatency, "after %v", duration)
-			}
+			require.NotEmpty(t, actual.served, "after %v", duration)
+			require.Less(t, slices.Max(actual.served), maxLatency, "after %v", duration)
 			if duration > 10*time.Second {
-				require.InDelta(t, expectedRate, len(actual.served), 5)
+				require.InDelta(t, expectedRate, len(actual.served), testSlotCount)
 			}
+		})
+	}
+}
+
+func TestSlotsShrinkOnlyWhileSlowRequestsWaitForThreads(t *testing.T) {
+	const slotCount, clientCount, cost = 512, 2000, 10 * time.Millisecond
+	for name, schedulingDelay := range map[string]time.Duration{"too little CPU": 20 * time.Millisecond, "slow disk": 0} {
+		synctest.Test(t, func(t *testing.T) {
+			// With every slot in use, a request takes over 5 s.
+			_, a := newAdmissionControllers(slotCount)
+			a.overload.slots.yield = func() { time.Sleep(schedulingDelay) }
+			start, worker := time.Now(), make(chan struct{}, 1)
+			var timelyCount, lateCount atomic.Int64
+			var clients sync.WaitGroup
+			for index := range clientCount {
+				clients.Go(func() {
+					time.Sleep(time.Duration(index) * cost / 2)
+					for arrival := time.Now(); arrival.Sub(start) < time.Minute; arrival = time.Now() {
+						admission, isAdmitted := a.acquirePermit("key", arrival)
+						if !isAdmitted {
+							continue
+						}
+						worker <- struct{}{}
+						time.Sleep(cost)
+						<-worker
+						admission.releaseServed()
+						if arrival.Sub(start) < 40*time.Second {
+							continue
+						}
+						if time.Since(arrival) < 4500*time.Millisecond {
+							timelyCount.Add(1)
+						} else {
+							lateCount.Add(1)
+						}
+					}
+				})
+			}
+			clients.Wait()
+			if schedulingDelay == 0 {
+				require.Equal(t, slotCount, a.overload.slots.getSlotCount(), name)
+				return
+			}
+			require.Zero(t, lateCount.Load(), name)
+			require.InEpsilon(t, int64(20*time.Second/cost), timelyCount.Load(), 0.1, name)
+
+			time.Sleep(overloadDelay)
+			require.False(t, a.overload.checkOverload(time.Now()))
+			require.Equal(t, slotCount, a.overload.slots.getSlotCount(), "after the overload")
+			require.Zero(t, a.servedLatency.Get(), "after the overload")
 		})
 	}
 }

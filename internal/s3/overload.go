@@ -20,11 +20,12 @@ const (
 )
 
 // overloadDetector decides when a server's admission controllers enforce their slots. Arriving requests take its samples,
-// one at a time, so it has no goroutine. It is safe for concurrent use.
+// one at a time, so it has no permanent goroutine. It is safe for concurrent use.
 type overloadDetector struct {
-	origin    time.Time
-	demands   [2]*limit
-	maxDemand int64
+	origin      time.Time
+	controllers [2]*admissionController
+	maxDemand   int64
+	slots       *slotScaler
 
 	// sampledAt counts from origin.
 	sampledAt atomic.Int64
@@ -32,12 +33,15 @@ type overloadDetector struct {
 	// overloadDelay, and ends at 0. On a saturated node demand dips often, while requests wait in sockets.
 	excessTime   atomic.Int64
 	isOverloaded atomic.Bool
+	// servedAt is the last sample that found hasServed set, or no excess. It counts from origin.
+	servedAt  atomic.Int64
+	hasServed atomic.Bool
 	// admissionCount is about the number of slots that were granted in the last rateWindow.
 	admissionCount atomic.Int64
 }
 
 func (d *overloadDetector) getDemand() int64 {
-	return d.demands[0].used.Load() + d.demands[1].used.Load()
+	return d.controllers[0].demand.used.Load() + d.controllers[1].demand.used.Load()
 }
 
 // checkOverload reports whether a request that arrived at now needs a slot.
@@ -51,8 +55,32 @@ func (d *overloadDetector) checkOverload(now time.Time) bool {
 		excessTime := min(max(d.excessTime.Load()+step, 0), int64(overloadDelay))
 		d.excessTime.Store(excessTime)
 		d.isOverloaded.Store(excessTime == int64(overloadDelay) || excessTime > 0 && d.isOverloaded.Load())
+		d.scaleSlots(excessTime > 0, time.Duration(elapsed))
 	}
 	return d.isOverloaded.Load()
+}
+
+// scaleSlots is called for each sample. elapsed counts from origin.
+func (d *overloadDetector) scaleSlots(hasExcess bool, elapsed time.Duration) {
+	if d.hasServed.Swap(false) || !hasExcess {
+		d.servedAt.Store(int64(elapsed))
+	}
+	// Requests that share too little CPU can all be late together, which leaves the means without samples.
+	minLatency := min(elapsed-time.Duration(d.servedAt.Load()), maxSlotPeriod)
+	var servedLatency time.Duration
+	for _, a := range d.controllers {
+		if !hasExcess || a.demand.used.Load() == 0 {
+			a.servedLatency.AddSample(0, 1) // No further sample would correct the mean.
+		} else if minLatency > a.servedLatency.Get() && d.slots.isCPUSaturated() {
+			a.servedLatency.AddSample(minLatency, 1)
+		}
+		servedLatency = max(servedLatency, a.servedLatency.Get())
+	}
+	if hasExcess {
+		d.slots.startProbe(servedLatency)
+	} else {
+		d.slots.resetSlotCount()
+	}
 }
 
 func (d *overloadDetector) countAdmission() { d.admissionCount.Add(1) }

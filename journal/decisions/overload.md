@@ -116,8 +116,8 @@ the stall to the start, at up to 12 s per GiB, and make each of nine development
 
 ## Limits
 
-- The slots follow `GOMAXPROCS`. Where a node gets a fraction of those threads' time, they admit too much, and nine nodes on
-  4 cores still answer some requests with 503 ServiceUnavailable.
+- The slots follow `GOMAXPROCS`. Where a node gets a fraction of those threads' time, they admitted too much. They now
+  [shrink there](../bugs/overload-with-too-little-cpu.md).
 - A cache hit never waits, so a load of nothing but hits queues in Go's scheduler, ahead of the slots. It
   is slowed down, not refused.
 - Writes to a shard without a majority would fill 512 slots at about 340 a second, so the metadata client

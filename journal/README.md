@@ -290,7 +290,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [512 ordinary generations resemble a rebuild](bugs/ordinary-generations-resemble-rebuild.md)
 - [A majority of an outdated map kept a revoked key](bugs/outdated-majority-keeps-revoked-key.md)
 - [A reference scan that preceded a rebuild justified a deletion](bugs/outdated-scan-deletes-referenced-extent.md)
-- [Overload gives `ServiceUnavailable` on a node with too little CPU (open)](bugs/overload-with-too-little-cpu.md)
+- [Overload gave `ServiceUnavailable` on a node with too little CPU](bugs/overload-with-too-little-cpu.md)
 - [A measurement of truncated replicas hid a lost move](bugs/partial-measurement-hides-lost-move.md)
 - [Listings stayed stale after a rebuild of a shard that the absent nodes had merged](bugs/partial-rebuild-lists-stale-keys.md)
 - [A pause extended an election deadline that had already been renewed](bugs/pause-extends-a-renewed-deadline.md)

@@ -13,6 +13,8 @@ the CRT's defaults; for example, it turns on checksum validation. The test that 
 
 ## Decisions
 
+[bucket-settings.md](bucket-settings.md) later made some probes into stored settings, and accepted the requests that change nothing.
+
 - **Field names** follow LocalStack's S3 API model and the S3 responses quoted in versitygw's bug reports. Those of `IncompleteBody`,
   `MetadataTooLarge`, `MaxMessageLengthExceeded` and `RequestHeaderSectionTooLarge`, and the root elements of the probes, were not checked
   against a source. Nothing was compared with a live S3 endpoint.

@@ -16,6 +16,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Binding votes and acknowledgments to boots](decisions/boot-ids.md)
 - [A bucket's configuration changes only while the bucket is closed](decisions/bucket-configuration.md)
 - [Deleting a bucket: closed markers instead of open markers](decisions/bucket-deletion.md)
+- [Storage classes, bucket tags, CORS and access settings](decisions/bucket-settings.md)
 - [Only a shard's leader counts its usage, from two pinned states](decisions/bucket-usage.md)
 - [Downloads on saturated disks, and clients that stall](decisions/busy-disks.md)
 - [The cost of a large byte](decisions/bytes-per-byte.md)

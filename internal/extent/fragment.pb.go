@@ -102,6 +102,12 @@ type FragmentRequest struct {
 	InputIndexes []uint32 `protobuf:"varint,8,rep,packed,name=input_indexes,json=inputIndexes,proto3" json:"input_indexes,omitempty"`
 	// Read: the range is one stored block, of which the response may have only this part.
 	Slice *BlockSlice `protobuf:"bytes,9,opt,name=slice,proto3" json:"slice,omitempty"`
+	// Read: as in ReadRequest. Combine with is_for_client: the time within which each source must answer.
+	QueueTimeoutMs uint32 `protobuf:"varint,10,opt,name=queue_timeout_ms,json=queueTimeoutMs,proto3" json:"queue_timeout_ms,omitempty"`
+	// Read, Combine: the range is part of a long one.
+	IsLarge bool `protobuf:"varint,11,opt,name=is_large,json=isLarge,proto3" json:"is_large,omitempty"`
+	// Combine: a client waits, so nothing is throttled.
+	IsForClient bool `protobuf:"varint,12,opt,name=is_for_client,json=isForClient,proto3" json:"is_for_client,omitempty"`
 	// Write.
 	Data          []byte `protobuf:"bytes,15,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -199,6 +205,27 @@ func (x *FragmentRequest) GetSlice() *BlockSlice {
 		return x.Slice
 	}
 	return nil
+}
+
+func (x *FragmentRequest) GetQueueTimeoutMs() uint32 {
+	if x != nil {
+		return x.QueueTimeoutMs
+	}
+	return 0
+}
+
+func (x *FragmentRequest) GetIsLarge() bool {
+	if x != nil {
+		return x.IsLarge
+	}
+	return false
+}
+
+func (x *FragmentRequest) GetIsForClient() bool {
+	if x != nil {
+		return x.IsForClient
+	}
+	return false
 }
 
 func (x *FragmentRequest) GetData() []byte {
@@ -483,7 +510,7 @@ const file_internal_extent_fragment_proto_rawDesc = "" +
 	"\x03set\x18\x01 \x01(\v2\x18.tyto.extent.FragmentSetR\x03set\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x03 \x01(\bR\tisPartial\"\xeb\x02\n" +
+	"is_partial\x18\x03 \x01(\bR\tisPartial\"\xd4\x03\n" +
 	"\x0fFragmentRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12-\n" +
 	"\x04file\x18\x02 \x01(\v2\x19.tyto.extent.FragmentFileR\x04file\x12\x16\n" +
@@ -495,7 +522,11 @@ const file_internal_extent_fragment_proto_rawDesc = "" +
 	"\bchecksum\x18\x06 \x01(\aH\x00R\bchecksum\x88\x01\x01\x12/\n" +
 	"\asources\x18\a \x03(\v2\x15.tyto.extent.FragmentR\asources\x12#\n" +
 	"\rinput_indexes\x18\b \x03(\rR\finputIndexes\x12-\n" +
-	"\x05slice\x18\t \x01(\v2\x17.tyto.extent.BlockSliceR\x05slice\x12\x12\n" +
+	"\x05slice\x18\t \x01(\v2\x17.tyto.extent.BlockSliceR\x05slice\x12(\n" +
+	"\x10queue_timeout_ms\x18\n" +
+	" \x01(\rR\x0equeueTimeoutMs\x12\x19\n" +
+	"\bis_large\x18\v \x01(\bR\aisLarge\x12\"\n" +
+	"\ris_for_client\x18\f \x01(\bR\visForClient\x12\x12\n" +
 	"\x04data\x18\x0f \x01(\fR\x04dataB\v\n" +
 	"\t_checksum\"N\n" +
 	"\n" +

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/flow"
@@ -19,6 +20,12 @@ const (
 	backgroundHedgeDelay = 3 * time.Second
 	// hedgeFragmentCount is the number of further fragments that a decode requests after each delay.
 	hedgeFragmentCount = 2
+	// HedgeQueueDivisor divides the age of a read to give the queue timeout of its hedge, which is at least MinQueueTimeout.
+	// So a hedge is served only by a disk that is much less busy than the one that it duplicates.
+	HedgeQueueDivisor = 8
+	MinQueueTimeout   = 10 * time.Millisecond
+	// minPooledLength keeps a pooled buffer from holding a single block, which a cache may retain.
+	minPooledLength = 2 * BlockSize
 )
 
 // errDamagedSectors is an ErrCorrupt that a shorter range may avoid, because enough files exist.
@@ -36,9 +43,12 @@ type FragmentReader struct {
 	HedgeDelay time.Duration
 	// Limiter may be nil if the reads are throttled.
 	Limiter *DecodeLimiter
+	// UsesPartialSums makes other nodes add up the inputs of a long range whose disk is unreachable.
+	UsesPartialSums bool
 	// IsSlow, if not nil, reports the disks to ask last.
 	IsSlow func(topology.DiskID) bool
-	// OnResult, if not nil, receives the outcome for the disk that has the range. isLate means that a decode was faster.
+	// OnResult, if not nil, receives the outcome for the disk that has the range. isLate means that a decode was faster, or
+	// that the disk has failed a partial sum. It is called concurrently.
 	OnResult func(disk topology.DiskID, isLate bool, err error)
 	// OnBuffer, if not nil, receives memory that a result may alias, to release when it no longer needs that.
 	OnBuffer func(rpc.ResponseBuffer)
@@ -60,6 +70,8 @@ type fragmentRange struct {
 	length int
 	// slice, if not nil, lets the fragment with index answer with that part.
 	slice *BlockSlice
+	// isSummed means that readPartialSums is tried first.
+	isSummed bool
 }
 
 // splitRange yields the ranges of data fragments that hold a range of the extent, as far as the extent reaches.
@@ -84,21 +96,57 @@ func (r *FragmentReader) ReadRange(ctx context.Context, offset uint64, length in
 
 // ReadBlocks is ReadRange. If slice is not nil, the range is one block, and the result is either that or the encoded slice.
 func (r *FragmentReader) ReadBlocks(ctx context.Context, offset uint64, length int, slice *BlockSlice) (data []byte, err error) {
+	pieces, totalLength := make([]fragmentRange, 0, 2), 0
 	for piece := range r.Set.splitRange(offset, length) {
-		if piece.length == length {
-			piece.slice = slice
+		pieces, totalLength = r.appendPiece(pieces, piece), totalLength+piece.length
+	}
+	if len(pieces) == 1 && !pieces[0].isSummed {
+		if totalLength == length {
+			pieces[0].slice = slice
 		}
-		content, err := r.readContent(ctx, piece)
-		if err != nil {
-			return nil, fmt.Errorf("read %d bytes at offset %d of fragment %d: %w", piece.length, piece.offset, piece.index, err)
-		}
-		if data == nil {
-			data = slices.Clip(content)
-		} else {
-			data = append(data, content...)
-		}
+		data, err = r.readContent(ctx, pieces[0])
+		return slices.Clip(data), pieces[0].wrapError(err)
+	}
+	if r.OnBuffer != nil && totalLength >= minPooledLength {
+		var buffer rpc.ResponseBuffer
+		data, buffer = rpc.AcquireResponseBuffer(totalLength)
+		r.OnBuffer(buffer)
+	} else {
+		data = make([]byte, totalLength)
+	}
+	failures, rest := make([]error, len(pieces)), data
+	var reads sync.WaitGroup
+	for position, piece := range pieces {
+		content := rest[:piece.length]
+		rest = rest[piece.length:]
+		reads.Go(func() { failures[position] = piece.wrapError(r.fillContent(ctx, piece, content)) })
+	}
+	reads.Wait()
+	if err := cmp.Or(failures...); err != nil {
+		return nil, err
 	}
 	return data, nil
+}
+
+func (p fragmentRange) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("read %d bytes at offset %d of fragment %d: %w", p.length, p.offset, p.index, err)
+}
+
+// fillContent copies piece to content.
+func (r *FragmentReader) fillContent(ctx context.Context, piece fragmentRange, content []byte) error {
+	if piece.isSummed && r.readPartialSums(ctx, piece, content) {
+		return nil
+	}
+	var buffer rpc.ResponseBuffer
+	defer buffer.Release()
+	reader := *r
+	reader.OnBuffer = func(received rpc.ResponseBuffer) { buffer = received }
+	received, err := reader.readContent(ctx, piece)
+	copy(content, received)
+	return err
 }
 
 // readContent halves a range in which different fragments have lost different sectors.
@@ -167,8 +215,11 @@ type fragmentFetch struct {
 	results chan fragmentResult
 	// holders have the index of piece, and inputs another. Both lack the fragments that have been asked.
 	holders, inputs []*Fragment
-	pendingHolder   *Fragment
-	pendingCount    int
+	// busyInputs have refused a hedge, and are asked again after the next delay.
+	busyInputs    []*Fragment
+	startTime     time.Time
+	pendingHolder *Fragment
+	pendingCount  int
 	// inputTarget is the number of inputs to have pending or received. It is 0 until the decode starts.
 	inputTarget, activeInputCount int
 	contents                      [][]byte
@@ -193,7 +244,7 @@ type fragmentResult struct {
 }
 
 func (r *FragmentReader) fetchContent(ctx context.Context, piece fragmentRange) ([]byte, error) {
-	f := &fragmentFetch{FragmentReader: r, piece: piece, results: make(chan fragmentResult, len(r.Fragments))}
+	f := &fragmentFetch{FragmentReader: r, piece: piece, startTime: time.Now(), results: make(chan fragmentResult, len(r.Fragments))}
 	f.holders = r.rankFragments(func(fragment *Fragment) bool { return fragment.Index == piece.index })
 	defer f.releaseInputs()
 	if len(f.holders) > 0 && !r.Client.IsReachable(f.holders[0].Disk) {
@@ -224,6 +275,7 @@ func (r *FragmentReader) fetchContent(ctx context.Context, piece fragmentRange) 
 		case <-timer.C:
 			if delay, isLate = 2*delay, true; f.inputTarget > 0 || r.Limiter == nil {
 				f.requestMoreInputs()
+				timer.Reset(delay)
 			}
 		case hedgeSlots <- struct{}{}:
 			f.startHedgedDecode()
@@ -266,10 +318,15 @@ func (f *fragmentFetch) releaseInputs() {
 func (f *fragmentFetch) requestMoreInputs() {
 	if f.inputTarget > 0 {
 		f.inputTarget += hedgeFragmentCount
+		f.retryBusyInputs()
 		return
 	}
 	f.inputTarget, f.contents = int(f.Set.DataCount), make([][]byte, f.Set.GetFragmentCount())
 	f.inputs = f.rankFragments(func(fragment *Fragment) bool { return fragment.Index != f.piece.index })
+}
+
+func (f *fragmentFetch) retryBusyInputs() {
+	f.inputs, f.busyInputs = append(f.inputs, f.busyInputs...), nil
 }
 
 func (f *fragmentFetch) sendRequests(ctx context.Context) (hasSent bool, err error) {
@@ -278,6 +335,8 @@ func (f *fragmentFetch) sendRequests(ctx context.Context) (hasSent bool, err err
 		hasSent, err = true, f.sendRequest(ctx, f.pendingHolder)
 	} else if f.pendingHolder == nil && f.inputTarget == 0 {
 		err = f.startRequiredDecode(ctx)
+	} else if f.pendingHolder == nil {
+		f.retryBusyInputs()
 	}
 	for ; err == nil && f.activeInputCount < f.inputTarget && len(f.inputs) > 0; f.inputs = f.inputs[1:] {
 		f.activeInputCount++
@@ -287,21 +346,46 @@ func (f *fragmentFetch) sendRequests(ctx context.Context) (hasSent bool, err err
 }
 
 func (f *fragmentFetch) sendRequest(ctx context.Context, fragment *Fragment) error {
-	request := newFragmentRequest(f.Set, fragment)
-	request.Offset, request.Length, request.Background = f.piece.offset, uint32(f.piece.length), f.Class == rpc.ClassBackground
+	queueTimeout := BackgroundReadTimeout
+	if fragment.Index != f.piece.index && f.pendingHolder != nil && f.Client.IsReachable(f.pendingHolder.Disk) {
+		queueTimeout = max(time.Since(f.startTime)/HedgeQueueDivisor, MinQueueTimeout)
+	} else if f.Class == rpc.ClassData {
+		queueTimeout = 0 // A small read seldom waits, and so gets no timer.
+	}
+	f.pendingCount++
+	return f.startCall(ctx, ReadFragmentMethod, f.newRequest(fragment, f.piece, queueTimeout), fragment, BackgroundReadTimeout, f.results)
+}
+
+// newRequest returns a request for the range of piece in fragment. A background request has no queue timeout.
+func (r *FragmentReader) newRequest(fragment *Fragment, piece fragmentRange, queueTimeout time.Duration) *FragmentRequest {
+	request := newFragmentRequest(r.Set, fragment)
+	request.Offset, request.Length, request.IsLarge = piece.offset, uint32(piece.length), r.Class == rpc.ClassBulk
+	if request.Background = r.Class == rpc.ClassBackground; !request.Background {
+		request.QueueTimeoutMs = uint32(queueTimeout.Milliseconds())
+	}
+	if fragment.Index == piece.index {
+		request.Slice = piece.slice
+	}
+	return request
+}
+
+// startCall sends request to the disk of fragment. Unless it returns an error, results gets one element, for which it must have room.
+func (r *FragmentReader) startCall(
+	ctx context.Context, method rpc.Method[FragmentRequest, FragmentResponse], request *FragmentRequest, fragment *Fragment, timeout time.Duration, results chan<- fragmentResult,
+) error {
+	length, slice, sources := int(request.Length), request.Slice, request.Sources
 	if request.Background {
-		if err := f.Client.throttle.Wait(ctx, flow.DirectionIn, f.piece.length); err != nil {
+		if err := r.Client.throttle.Wait(ctx, flow.DirectionIn, length); err != nil {
 			return err
 		}
 	}
-	f.pendingCount++
-	if fragment.Index == f.piece.index {
-		request.Slice = f.piece.slice
-	}
-	results, length, slice, startTime := f.results, f.piece.length, request.Slice, time.Now()
-	ReadFragmentMethod.WithClass(f.Class).GoWithBuffer(f.Client.transport, f.Client.FindAddress(fragment.Disk), request, BackgroundReadTimeout, func(response *FragmentResponse, buffer rpc.ResponseBuffer, err error) {
+	startTime := time.Now()
+	method.WithClass(r.Class).GoWithBuffer(r.Client.transport, r.Client.FindAddress(fragment.Disk), request, timeout, func(response *FragmentResponse, buffer rpc.ResponseBuffer, err error) {
 		if slice != nil && len(response.GetData()) == int(slice.Length)+SliceOverhead {
 			length = len(response.Data)
+		}
+		if source := response.GetFailedSource(); source != nil && slices.ContainsFunc(sources, source.IsSameFile) {
+			fragment = source
 		}
 		results <- fragmentResult{fragment, response.GetData(), buffer, time.Since(startTime), checkFragmentLength(fragment, response, length, CheckStatus(fragment.Disk, response.GetStatus(), err))}
 	})
@@ -318,7 +402,8 @@ func (f *fragmentFetch) addResult(result fragmentResult) ([]byte, error) {
 	if isCorrupt {
 		f.corruptCount++
 	}
-	if f.isOverloaded = f.isOverloaded || IsQueueFull(result.err); result.err == nil && f.onReceive != nil {
+	isBusy := HasStatus(result.err, Status_STATUS_BUSY)
+	if f.isOverloaded = f.isOverloaded || IsQueueFull(result.err) || isBusy && result.latency >= BackgroundReadTimeout/2; result.err == nil && f.onReceive != nil {
 		f.onReceive(result.fragment.Disk, len(result.content))
 	}
 	if result.fragment == f.pendingHolder {
@@ -332,7 +417,9 @@ func (f *fragmentFetch) addResult(result fragmentResult) ([]byte, error) {
 		return nil, nil
 	}
 	if result.err != nil || f.contents[result.fragment.Index] != nil {
-		f.activeInputCount--
+		if f.activeInputCount--; isBusy && time.Since(f.startTime) < BackgroundReadTimeout {
+			f.busyInputs = append(f.busyInputs, result.fragment)
+		}
 		return nil, nil
 	}
 	f.maxInputLatency = max(f.maxInputLatency, result.latency)
@@ -341,7 +428,8 @@ func (f *fragmentFetch) addResult(result fragmentResult) ([]byte, error) {
 		return nil, nil
 	}
 	f.reportHolder(true, nil)
-	return f.Set.sumTerms(f.piece, f.inputIndexes, f.contents)
+	content := make([]byte, f.piece.length)
+	return content, f.Set.addTerms(content, f.piece, f.inputIndexes, f.contents)
 }
 
 func (f *fragmentFetch) reportHolder(isLate bool, err error) {

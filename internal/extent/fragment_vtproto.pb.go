@@ -50,6 +50,9 @@ func (m *FragmentRequest) CloneVT() *FragmentRequest {
 	r.Length = m.Length
 	r.Background = m.Background
 	r.Slice = m.Slice.CloneVT()
+	r.QueueTimeoutMs = m.QueueTimeoutMs
+	r.IsLarge = m.IsLarge
+	r.IsForClient = m.IsForClient
 	if rhs := m.Checksum; rhs != nil {
 		tmpVal := *rhs
 		r.Checksum = &tmpVal
@@ -260,6 +263,15 @@ func (this *FragmentRequest) EqualVT(that *FragmentRequest) bool {
 		}
 	}
 	if !this.Slice.EqualVT(that.Slice) {
+		return false
+	}
+	if this.QueueTimeoutMs != that.QueueTimeoutMs {
+		return false
+	}
+	if this.IsLarge != that.IsLarge {
+		return false
+	}
+	if this.IsForClient != that.IsForClient {
 		return false
 	}
 	if string(this.Data) != string(that.Data) {
@@ -515,6 +527,31 @@ func (m *FragmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Data)))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.IsForClient {
+		i--
+		if m.IsForClient {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.IsLarge {
+		i--
+		if m.IsLarge {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.QueueTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueTimeoutMs))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Slice != nil {
 		size, err := m.Slice.MarshalToSizedBufferVT(dAtA[:i])
@@ -909,6 +946,15 @@ func (m *FragmentRequest) SizeVT() (n int) {
 	if m.Slice != nil {
 		l = m.Slice.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.QueueTimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueTimeoutMs))
+	}
+	if m.IsLarge {
+		n += 2
+	}
+	if m.IsForClient {
+		n += 2
 	}
 	l = len(m.Data)
 	if l > 0 {
@@ -1433,6 +1479,65 @@ func (m *FragmentRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueTimeoutMs", wireType)
+			}
+			m.QueueTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLarge", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLarge = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForClient", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForClient = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Data", wireType)
@@ -2523,6 +2628,65 @@ func (m *FragmentRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueTimeoutMs", wireType)
+			}
+			m.QueueTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLarge", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLarge = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForClient", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForClient = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Data", wireType)

@@ -22,6 +22,8 @@ const (
 	// These hold the inputs of decodes of erasure-coded data.
 	ShareSmallDecodes
 	ShareLargeDecodes
+	// SharePartialSums holds the inputs that the node adds up for the decodes of other gateways.
+	SharePartialSums
 	// ShareListings holds the entries that listings have requested and not received.
 	ShareListings
 	// These hold whole request bodies, and the XML documents of requests and responses.
@@ -46,6 +48,7 @@ var shareTable = [shareCount]struct {
 	ShareLargeReads:    {"large_reads", 64},
 	ShareSmallDecodes:  {"small_decodes", 64},
 	ShareLargeDecodes:  {"large_decodes", 64},
+	SharePartialSums:   {"partial_sums", 32},
 	ShareListings:      {"listings", 128},
 	SharePayloads:      {"payloads", 256},
 	ShareDocuments:     {"documents", 256},

@@ -51,6 +51,12 @@ func (b *buffer) hasCapacity(size int) bool { return cap(b.data)-len(b.data) >= 
 // ResponseBuffer is the memory that the fields of a response alias. The zero value holds nothing.
 type ResponseBuffer struct{ pooled *buffer }
 
+// AcquireResponseBuffer returns size bytes of arbitrary content, for a response that is assembled from others.
+func AcquireResponseBuffer(size int) ([]byte, ResponseBuffer) {
+	pooled := acquireBuffer(size)
+	return pooled.data[:size:size], ResponseBuffer{pooled}
+}
+
 // Release lets the transport reuse the memory, after which the response is invalid. It is optional, and
 // must be called on at most one copy of b.
 func (b *ResponseBuffer) Release() {

@@ -23,9 +23,13 @@ func runWithClosedExtent(t *testing.T, size int, test func(t *testing.T, cluster
 
 func writeClosedExtent(cluster *extenttest.Cluster, gateway *extenttest.Node, size int) *extenttest.Object {
 	object := extenttest.WriteFiveCopies(gateway, size)
-	gateway.Writer.RotateExtents()
-	cluster.WaitUntil(2*time.Second, func() bool { return cluster.GetRow(object.GetExtent()).State == extent.State_STATE_CLOSED })
+	closeExtent(cluster, gateway, object.GetExtent())
 	return object
+}
+
+func closeExtent(cluster *extenttest.Cluster, gateway *extenttest.Node, id extent.ID) {
+	gateway.Writer.RotateExtents()
+	cluster.WaitUntil(2*time.Second, func() bool { return cluster.GetRow(id).State == extent.State_STATE_CLOSED })
 }
 
 func updateRow(t *testing.T, cluster *extenttest.Cluster, id extent.ID, update func(*extent.Row)) {

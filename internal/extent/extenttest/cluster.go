@@ -191,9 +191,9 @@ func (n *Node) Start() {
 	c.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.FindNode(n.id).Incarnation++ })
 	n.host, n.View, n.Clock = c.Network.Host(n.Name), topology.NewView(n.id, c.clusterMap), clock.NewSimulated()
 	var err error
-	n.Transport, err = rpc.NewTransport(rpc.Config{Network: n.host, ListenAddress: n.Name, Token: "extenttest"})
-	require.NoError(c.t, err)
 	n.Registry = prometheus.NewRegistry()
+	n.Transport, err = rpc.NewTransport(rpc.Config{Network: n.host, ListenAddress: n.Name, Token: "extenttest", Registerer: n.Registry})
+	require.NoError(c.t, err)
 	n.Store = store.New(store.Config{Registerer: n.Registry, Transport: n.Transport, View: n.View, Table: c.Table, RecentBytes: -1, IsDeletionSuspended: c.IsDeletionSuspended.Load})
 	for id, device := range n.Disks {
 		if device.Err() == nil {

@@ -69,12 +69,18 @@ func (c *Cluster) CountFragmentFiles() (count int) {
 // SumCounter returns the sum of a counter over the Registry of every node.
 func (c *Cluster) SumCounter(name string) (sum float64) {
 	for _, node := range c.Nodes {
-		families, err := node.Registry.Gather()
-		require.NoError(c.t, err)
-		for _, family := range families {
-			if family.GetName() == name {
-				sum += family.Metric[0].Counter.GetValue()
-			}
+		sum += node.GetCounter(name)
+	}
+	return sum
+}
+
+// GetCounter returns the sum of a counter in the node's Registry over its labels.
+func (n *Node) GetCounter(name string) (sum float64) {
+	families, err := n.Registry.Gather()
+	require.NoError(n.cluster.t, err)
+	for _, family := range families {
+		for index := 0; family.GetName() == name && index < len(family.Metric); index++ {
+			sum += family.Metric[index].Counter.GetValue()
 		}
 	}
 	return sum

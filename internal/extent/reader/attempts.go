@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -16,11 +17,8 @@ const (
 	maxHedgeDelay     = 500 * time.Millisecond
 	maxBulkHedgeDelay = 1500 * time.Millisecond
 
-	// The queue timeout of an attempt is the age of its read divided by one of these, so older reads are served first, and
-	// a hedge only by a disk that is much less busy than the one that it duplicates.
-	soleQueueDivisor  = 2
-	hedgeQueueDivisor = 8
-	minQueueTimeout   = 10 * time.Millisecond
+	// The queue timeout of an attempt that is no hedge is the age of its read divided by this, so older reads are served first.
+	soleQueueDivisor = 2
 	// maxBusyTime is the age from which a read does not return to a busy disk.
 	maxBusyTime = 30 * time.Second
 )
@@ -61,7 +59,7 @@ func (a *readAttempts) startNext(now time.Time) (disk topology.DiskID, queueTime
 	disk, a.candidates, a.sentAt = a.candidates[0], a.candidates[1:], now
 	switch age := now.Sub(a.startedAt); {
 	case a.runningCount > 0:
-		queueTimeout = max(age/hedgeQueueDivisor, minQueueTimeout)
+		queueTimeout = max(age/extent.HedgeQueueDivisor, extent.MinQueueTimeout)
 	case a.isLarge:
 		queueTimeout = max(age/soleQueueDivisor, a.hedgeDelay/2)
 	}

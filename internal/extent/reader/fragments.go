@@ -38,6 +38,8 @@ func (r *Reader) readFragments(ctx context.Context, blocks blockRange, verified 
 	fragments := extent.FragmentReader{
 		Client: r.client, Set: encoding.Set, Fragments: encoding.Fragments, Class: class,
 		HedgeDelay: decodeDelayFactor * hedgeDelay, Limiter: limiter,
+		// Partial sums that time out in long queues would be read again.
+		UsesPartialSums: !r.congestion.isCongested(),
 		IsSlow: func(disk topology.DiskID) bool {
 			return slices.Contains([]health.Condition{health.Slow, health.Down}, r.health.GetCondition(disk, startedAt))
 		},
@@ -116,7 +118,7 @@ func (r *Reader) recordFragmentResult(id extent.ID, disk topology.DiskID, isLate
 		r.locations.markStale(id)
 	case extent.HasStatus(err, extent.Status_STATUS_CORRUPT):
 		r.corruptReads.Inc() // The fragment's own node reports it.
-	case !extent.IsQueueFull(err):
+	case !extent.IsQueueFull(err) && !extent.HasStatus(err, extent.Status_STATUS_BUSY):
 		r.health.RecordError(disk, err)
 	}
 }

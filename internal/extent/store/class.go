@@ -20,8 +20,8 @@ func getAppendClass(request *extent.AppendRequest) flow.Class {
 	}
 }
 
-func getReadClass(length int) flow.Class {
-	if length > maxSmallTransferSize {
+func getReadClass(length int, isLarge bool) flow.Class {
+	if isLarge || length > maxSmallTransferSize {
 		return flow.ClassLarge
 	}
 	return flow.ClassSmallRead

@@ -76,21 +76,12 @@ func (v *volume) visitFragments(ctx context.Context, visit func(*extent.Fragment
 }
 
 // readFragment passes verified content to consume, which must not retain it. A short file or an unreadable sector gives extent.ErrCorrupt.
-func (v *volume) readFragment(class flow.Class, file *extent.FragmentFile, offset uint64, length int, mode disk.OpenMode, consume func([]byte)) error {
-	opened, err := v.device.OpenFile(GetFragmentPath(v.device, file), mode)
-	if err != nil {
-		return err
-	}
+// ctx ends only the wait for the device.
+func (v *volume) readFragment(ctx context.Context, class flow.Class, file *extent.FragmentFile, offset uint64, length int, consume func([]byte)) error {
 	start := extent.GetSectorOffset(offset)
 	buffer := getAlignedBuffer(int(extent.GetSectorOffset(offset+uint64(length)+extent.SectorContentSize-1) - start))
 	defer putAlignedBuffer(buffer)
-	count, err := v.scheduler.Transfer(class, *buffer, int64(start), opened.ReadAt)
-	if errors.Is(err, io.EOF) || errors.Is(err, disk.ErrUnreadable) {
-		if err = nil; count < len(*buffer) {
-			err = fmt.Errorf("fragment %s lacks the sector at %d: %w", file.GetName(), start+uint64(count), extent.ErrCorrupt)
-		}
-	}
-	if err = errors.Join(err, opened.Close()); err != nil {
+	if err := v.readSectors(ctx, class, GetFragmentPath(v.device, file), *buffer, int64(start)); err != nil {
 		return err
 	}
 	content, err := file.ExtractContent(*buffer, offset)
@@ -98,6 +89,27 @@ func (v *volume) readFragment(class flow.Class, file *extent.FragmentFile, offse
 		consume(content[offset%extent.SectorContentSize:][:length])
 	}
 	return err
+}
+
+// readSectors fills buffer. Like the reads of replicas, only small ones use the page cache.
+func (v *volume) readSectors(ctx context.Context, class flow.Class, path string, buffer []byte, offset int64) error {
+	mode := disk.Direct
+	if class == flow.ClassSmallRead {
+		if mode = 0; v.device.TryReadAt(path, buffer, offset) {
+			return nil
+		}
+	}
+	opened, err := v.device.OpenFile(path, mode)
+	if err != nil {
+		return err
+	}
+	count, err := v.scheduler.TransferWithin(ctx, class, buffer, offset, opened.ReadAt)
+	if errors.Is(err, io.EOF) || errors.Is(err, disk.ErrUnreadable) {
+		if err = nil; count < len(buffer) {
+			err = fmt.Errorf("fragment %s lacks the sector at %d: %w", path, offset+int64(count), extent.ErrCorrupt)
+		}
+	}
+	return errors.Join(err, opened.Close())
 }
 
 // writeFragment stores content in the partial file. mayUseReserve admits the part of the disk's reserve that compaction does not need.

@@ -35,12 +35,15 @@ type fragmentServer struct {
 	*Store
 	damaged                      chan LocalFragment
 	rebuiltBytes, crossZoneBytes prometheus.Counter
+	// partialSums bounds the inputs that this node adds up for other gateways. Those hold their own limiters meanwhile.
+	partialSums *extent.DecodeLimiter
 }
 
 func newFragmentServer(store *Store) *fragmentServer {
 	transport, registerer := store.config.Transport, store.config.Registerer
 	s := &fragmentServer{
 		Store: store, damaged: make(chan LocalFragment, maxDamagedFragments),
+		partialSums:    extent.NewDecodeLimiter(store.config.Memory.OpenPool(flow.SharePartialSums, registerer)),
 		rebuiltBytes:   extent.NewCounter(registerer, "rebuilt_fragment_bytes", "Bytes of the fragments that repair rebuilt on local disks."),
 		crossZoneBytes: extent.NewCounter(registerer, "rebuild_cross_zone_bytes", "Bytes that those rebuilds received from other zones."),
 	}
@@ -48,7 +51,7 @@ func newFragmentServer(store *Store) *fragmentServer {
 	extent.FinishFragmentMethod.Handle(transport, s.serveForEncoder(s.serveFinish))
 	extent.RestoreFragmentMethod.Handle(transport, s.serveExclusively(s.serveRestore))
 	extent.DeleteFragmentMethod.Handle(transport, s.serveExclusively(s.serveDelete))
-	extent.CombineFragmentsMethod.Handle(transport, s.serveCombine)
+	extent.CombineFragmentsMethod.HandleInline(transport, s.serveCombine)
 	extent.FindFragmentsMethod.Handle(transport, s.serveFind)
 	extent.ReadFragmentMethod.HandleInline(transport, s.serveRead)
 	return s
@@ -112,7 +115,7 @@ func (s *fragmentServer) serveRead(_ rpc.Peer, request *extent.FragmentRequest, 
 		reply(&extent.FragmentResponse{Status: extent.Status_STATUS_DISK_FAILED}, nil)
 		return
 	}
-	go func() {
+	s.config.Transport.RunOnWorker(func() {
 		defer s.readers.Done()
 		s.diskReads.Inc()
 		err := s.readContent(s.ctx, source, request, func(content []byte) {
@@ -133,18 +136,15 @@ func (s *fragmentServer) serveRead(_ rpc.Peer, request *extent.FragmentRequest, 
 			default:
 			}
 		}
-	}()
+	})
 }
 
-// readContent calls consume exactly if it returns nil. Like the reads of replicas, only small ones use the page cache.
+// readContent calls consume exactly if it returns nil.
 func (s *fragmentServer) readContent(ctx context.Context, source *volume, request *extent.FragmentRequest, consume func([]byte)) error {
 	if err := source.checkUsable(); err != nil {
 		return err
 	}
-	class, mode := getReadClass(int(request.Length)), disk.OpenMode(0)
-	if request.Background || request.Length > extent.MaxSmallSize+extent.Alignment {
-		mode = disk.Direct
-	}
+	class := getReadClass(int(request.Length), request.IsLarge)
 	if request.Background {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, extent.BackgroundReadTimeout)
@@ -154,18 +154,22 @@ func (s *fragmentServer) readContent(ctx context.Context, source *volume, reques
 		}
 		class = flow.ClassBackground
 	}
-	return source.scheduler.Run(ctx, class, func() error {
-		return source.readFragment(class, request.File, request.Offset, int(request.Length), mode, consume)
+	return source.runRead(ctx, class, request.QueueTimeoutMs, func(ctx context.Context) error {
+		return source.readFragment(ctx, class, request.File, request.Offset, int(request.Length), consume)
 	})
 }
 
-func (s *fragmentServer) serveCombine(ctx context.Context, _ rpc.Peer, request *extent.FragmentRequest) (*extent.FragmentResponse, error) {
+func (s *fragmentServer) serveCombine(_ rpc.Peer, request *extent.FragmentRequest, reply func(*extent.FragmentResponse, error)) {
 	if err := checkFragmentRequest(request); err != nil {
-		return nil, err
+		reply(nil, err)
+		return
 	}
-	response := &extent.FragmentResponse{}
-	response.Status = getStatus(s.client.CombineFragments(ctx, request, response))
-	return response, nil
+	s.config.Transport.RunOnWorker(func() {
+		failedSource, err := s.client.CombineFragments(s.ctx, request, s.partialSums, func(sum []byte) { reply(&extent.FragmentResponse{Data: sum}, nil) })
+		if err != nil {
+			reply(&extent.FragmentResponse{Status: getStatus(err), FailedSource: failedSource}, nil)
+		}
+	})
 }
 
 // serveWrite may use the reserve, because an encoding frees more than it writes.

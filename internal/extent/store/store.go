@@ -414,16 +414,8 @@ func (s *Store) readFile(source *volume, request *extent.ReadRequest, consume fu
 	}
 	// Small reads use the page cache, because other gateways tend to read the same object. Filling it
 	// with large reads would cost more than reading them again.
-	ctx, class := s.ctx, getReadClass(length)
-	if request.IsLarge {
-		class = flow.ClassLarge
-	}
-	if request.QueueTimeoutMs > 0 && !failpoint.IsEnabled("ignore-queue-timeout") {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Duration(request.QueueTimeoutMs)*time.Millisecond)
-		defer cancel()
-	}
-	err := source.scheduler.Run(ctx, class, func() error {
+	class := getReadClass(length, request.IsLarge)
+	return source.runRead(s.ctx, class, request.QueueTimeoutMs, func(ctx context.Context) error {
 		return source.read(ctx, class, id, offset, length, class == flow.ClassLarge, func(data []byte, _ bool) error {
 			if len(data) < length {
 				return fs.ErrNotExist
@@ -432,6 +424,16 @@ func (s *Store) readFile(source *volume, request *extent.ReadRequest, consume fu
 			return nil
 		})
 	})
+}
+
+// runRead runs read in the queue of class. With a queueTimeoutMs other than 0, it returns errBusy if read has not reached the device by then.
+func (v *volume) runRead(ctx context.Context, class flow.Class, queueTimeoutMs uint32, read func(context.Context) error) error {
+	if queueTimeoutMs == 0 || failpoint.IsEnabled("ignore-queue-timeout") {
+		return v.scheduler.Run(ctx, class, func() error { return read(ctx) })
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(queueTimeoutMs)*time.Millisecond)
+	defer cancel()
+	err := v.scheduler.Run(ctx, class, func() error { return read(ctx) })
 	if errors.Is(err, context.DeadlineExceeded) {
 		return errBusy
 	}

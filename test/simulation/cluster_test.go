@@ -59,6 +59,8 @@ type settings struct {
 	Encodes, Expires, Encrypts bool
 	// ForwardsBodies makes gateways send their small bodies to the leaders at any rate.
 	ForwardsBodies bool
+	// encodingSteps gets each step of an encoding for which a receiver waits.
+	encodingSteps chan encodingStep
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -88,6 +90,7 @@ func drawSettings(random *rand.Rand, seed uint64, plan plan) settings {
 		RosterReadRate:     []float64{1, 1, 30}[seed%3],
 		MaxActiveReplicas:  -int(seed % 2),
 		ForwardsBodies:     seed/2%2 == 1,
+		encodingSteps:      make(chan encodingStep),
 	}
 }
 

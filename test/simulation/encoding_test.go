@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/admin"
@@ -26,6 +27,12 @@ const (
 	snapshotWindow       = 3 * time.Second
 )
 
+// encodingStep is a step that the node with workerName has just finished.
+type encodingStep struct {
+	step       encoder.Step
+	workerName string
+}
+
 func (s settings) tuneEncoding(componentConfig any) {
 	switch config := componentConfig.(type) {
 	case *compaction.Config:
@@ -35,12 +42,61 @@ func (s settings) tuneEncoding(componentConfig any) {
 		}
 		// Each attempt waits after one of its steps, so that the faults of the schedule strike there.
 		config.AfterEncodingStep = func(step encoder.Step, encoding *extent.Encoding) {
+			select {
+			case s.encodingSteps <- encodingStep{step, config.View.Self().GetName()}:
+				time.Sleep(time.Millisecond) // The receiver acts before the next step.
+			default:
+			}
 			if uint64(step) == encoding.Set.Attempt%uint64(encoder.StepSwitched+1) {
 				time.Sleep(500 * time.Millisecond)
 			}
 		}
 	case *repair.Config:
 		config.EncodeAfter = immediateEncodeAfter
+	}
+}
+
+// findEncodingSeed returns the first seed from -first-seed on that encodes on a small cluster.
+func findEncodingSeed() uint64 {
+	seed := *firstSeedFlag
+	for !drawPlan(seed).encodes || drawPlan(seed).minNodesPerZone > 0 {
+		seed++
+	}
+	return seed
+}
+
+func TestPowerLossAfterEachStepOfAnEncoding(t *testing.T) {
+	t.Parallel()
+	checkSimulation(t, findEncodingSeed(), func(s *simulation) {
+		s.formCluster()
+		stopClients := s.startClients()
+		defer stopClients()
+		for step := range encoder.StepSwitched + 1 {
+			workerName := s.waitForEncodingStep(step)
+			worker := s.cluster.listMachines(func(candidate *machine) bool { return candidate.name == workerName })[0]
+			restart := s.startFault(s.pickFault("power loss"), pick(s.random, []*machine{worker}, s.cluster.listZone(worker.zone)))
+			time.Sleep(500 * time.Millisecond)
+			restart()
+			s.waitUntilHealthy()
+		}
+		stopClients()
+		s.waitUntilEncoded()
+		s.destroyZoneAndDisk(false)
+		s.failSecondDataDisk()
+		s.restartAndRead(false)
+	})
+}
+
+func (s *simulation) waitForEncodingStep(step encoder.Step) (workerName string) {
+	for timeout := time.After(healthTimeout); ; {
+		select {
+		case reached := <-s.cluster.settings.encodingSteps:
+			if reached.step == step {
+				return reached.workerName
+			}
+		case <-timeout:
+			s.t.Fatalf("no encoding has reached step %d within %v", step, healthTimeout)
+		}
 	}
 }
 

@@ -24,11 +24,16 @@ var forcedSeedCountFlag = flag.Uint64("forced-seeds", 2, "the number of seeds of
 // The members hold every acknowledged write, so the history must be linearizable although the command accepts a loss.
 func TestForcedRecoveryWithReturningNodes(t *testing.T) {
 	t.Parallel()
-	for seed, count := *firstSeedFlag, uint64(0); count < *forcedSeedCountFlag; seed++ {
-		if drawPlan(seed).minNodesPerZone > 0 {
-			continue // The members of a large cluster can lack every replica of a range.
+	var seeds []uint64
+	for seed := *firstSeedFlag; uint64(len(seeds)) < *forcedSeedCountFlag; seed++ {
+		if drawPlan(seed).minNodesPerZone == 0 { // The members of a large cluster can lack every replica of a range.
+			seeds = append(seeds, seed)
 		}
-		count++
+	}
+	if !slices.Contains(seeds, findEncodingSeed()) {
+		seeds = append(seeds, findEncodingSeed())
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			checkSimulation(t, seed, (*simulation).executeForcedRecovery)
@@ -86,7 +91,9 @@ func (s *simulation) executeForcedRecovery() {
 	})
 	s.readEverything()
 	s.clearReboots()
+	s.waitUntilEncoded()
 	s.destroyZoneAndDisk(false)
+	s.failSecondDataDisk()
 	s.restartAndRead(false)
 }
 

@@ -101,3 +101,9 @@ func TestTrafficReportSaysWhatTheNodeReaches(t *testing.T) {
 	require.Equal(t, []string{"warning: Nodes b3, c1, c2 and c3 do not answer node a1"}, listTitlesWith(5))
 	require.Equal(t, []string{"critical: Node a1 reaches only 4 of 9 nodes, and cannot serve requests"}, listTitlesWith(4))
 }
+
+func TestListOfLostObjectsIsIncompleteWhileFurtherExtentsAreUnreadable(t *testing.T) {
+	require.NoError(t, checkLossesAreKnown(&repair.Summary{UnreadableCount: 1, UnrecoverableCount: 1}))
+	require.ErrorContains(t, checkLossesAreKnown(&repair.Summary{UnreadableCount: 2, UnrecoverableCount: 1}), "1 further extent has")
+	require.Error(t, checkLossesAreKnown(&repair.Summary{HasUncheckedRestart: true}))
+}

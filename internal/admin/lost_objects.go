@@ -90,10 +90,19 @@ func SearchLostObjects(ctx context.Context, backend Backend, visit func(loss.Obj
 		return err
 	}
 	summary, err := getSummary(ctx, backend, reports)
-	if summary.HasUncheckedRebuild || summary.HasUncheckedRestart || summary.UncheckedDiskCount > 0 {
-		err = errors.Join(err, errors.New("the stored data is still being checked after a restart or a recovery"))
+	return errors.Join(err, checkLossesAreKnown(summary), inspector.LossSearcher.Search(ctx, getLossScope(reports, summary), visit))
+}
+
+// checkLossesAreKnown returns an error if further extents may soon count as unrecoverable.
+func checkLossesAreKnown(summary *repair.Summary) error {
+	switch {
+	case summary.HasUncheckedRebuild || summary.HasUncheckedRestart || summary.UncheckedDiskCount > 0:
+		return errors.New("the stored data is still being checked after a restart or a recovery")
+	case summary.UnreadableCount > summary.UnrecoverableCount:
+		return fmt.Errorf("%s no intact copy on a reachable disk, and may still be repaired",
+			formatCount(summary.UnreadableCount-summary.UnrecoverableCount, "further extent has", "further extents have"))
 	}
-	return errors.Join(err, inspector.LossSearcher.Search(ctx, getLossScope(reports, summary), visit))
+	return nil
 }
 
 // ListLostObjects passes every lost object to visit, as the node finds it.

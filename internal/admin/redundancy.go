@@ -68,7 +68,7 @@ func GetStatus(ctx context.Context, backend Backend) (*Status, error) {
 	status.addRedundancy(summary)
 	// An incomplete summary does not show that a loss has ended.
 	if scope := getLossScope(reports, summary); err == nil || !scope.IsEmpty() {
-		if sample := inspector.LossSampler.GetSample(scope); sample != nil {
+		if sample := inspector.LossSampler.GetSample(ctx, scope); sample != nil {
 			status.LostObjects = &LostObjects{Sample: *sample}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/flow"
 )
 
@@ -15,6 +16,8 @@ const (
 	// A search is repeated after minSampleAge, or after idleFactor times its duration if that is longer.
 	minSampleAge = 10 * time.Second
 	idleFactor   = 10
+
+	firstSampleTimeout = time.Second
 )
 
 // Sample is the beginning of the result of a search.
@@ -48,25 +51,35 @@ func NewSampler(search func(context.Context, Scope, func(Object)) error) *Sample
 }
 
 // GetSample returns what is known, and requests a search if that is outdated. An empty scope ends any search, and gives nil.
-func (s *Sampler) GetSample(scope Scope) *Sample {
+// The call that requests the first search waits up to firstSampleTimeout for its objects.
+func (s *Sampler) GetSample(ctx context.Context, scope Scope) *Sample {
+	sample, isFirst := s.requestSample(scope)
+	for deadline := time.Now().Add(firstSampleTimeout); isFirst && sample != nil && !sample.IsComplete && sample.Error == "" &&
+		sample.Count < MaxSampleSize && time.Now().Before(deadline) && clock.Sleep(ctx, firstSampleTimeout/20); {
+		sample, _ = s.requestSample(scope)
+	}
+	return sample
+}
+
+func (s *Sampler) requestSample(scope Scope) (_ *Sample, isFirst bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.scope = scope; scope.IsEmpty() {
 		if s.sample = nil; s.cancel != nil {
 			s.cancel()
 		}
-		return nil
+		return nil, false
 	}
 	isSameScope := scope.UnrecoverableExtentCount == s.sampledScope.UnrecoverableExtentCount && slices.Equal(scope.DivergedNodes, s.sampledScope.DivergedNodes)
 	if s.cancel == nil && (s.sample == nil || !isSameScope || time.Now().After(s.expiry)) {
 		flow.Notify(s.signal)
 	}
 	if s.sample == nil {
-		return &Sample{Objects: []Object{}}
+		return &Sample{Objects: []Object{}}, true
 	}
 	result := *s.sample
 	result.Objects, result.IsComplete = slices.Clone(result.Objects), result.IsComplete && isSameScope
-	return &result
+	return &result, false
 }
 
 // Run does the requested searches until ctx ends.

@@ -34,7 +34,7 @@ func TestSamplerSearchesOnlyForAReportedLossAndThenRarely(t *testing.T) {
 		go sampler.Run(t.Context())
 		pollFor := func(duration time.Duration, extentCount uint64) (last *Sample) {
 			for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(time.Second) {
-				last = sampler.GetSample(Scope{UnrecoverableExtentCount: extentCount})
+				last = sampler.GetSample(t.Context(), Scope{UnrecoverableExtentCount: extentCount})
 			}
 			return last
 		}
@@ -42,6 +42,7 @@ func TestSamplerSearchesOnlyForAReportedLossAndThenRarely(t *testing.T) {
 		require.Nil(t, pollFor(time.Hour, 0))
 		require.Zero(t, startCount.Load())
 		expected := &Sample{Objects: make([]Object, MaxSampleSize), Count: MaxSampleSize + 1}
+		require.Equal(t, expected, pollFor(time.Second, 1), "the first call waits for the objects")
 		require.Equal(t, expected, pollFor(searchDuration/2, 1))
 		expected.IsComplete = true
 		require.Equal(t, expected, pollFor(idleFactor*searchDuration, 1))

@@ -35,6 +35,19 @@ Only the last of each table was built, so the others have no numbers.
 - The first check of fragments counted the intact ones, as `tyto inspect` does. That would name an object whose own data fragment is intact while too many others are lost, so the search decodes as a GET does.
 - A disk that does not answer proves nothing, so such an object is `unverified`, not `lost`.
 
+## A run on real processes
+
+Nine nodes on four shared cores held 30,136 objects of 1 KiB. While they were stopped, one extent was deleted on every disk, and another was overwritten in the same places on all five.
+
+| `tyto lost` | objects | against a GET of every key afterwards |
+|---|---|---|
+| Right after `tyto scrub`; it took 6.5 s | 4,173 | 15 unreadable ones were missing, and 65 listed ones were readable |
+| A minute later, twice | 4,123 | The same keys |
+
+- The 15 were in the overwritten extent, which counts as unrecoverable only once a repair has failed. The command now exits with 1 while further extents are unreadable.
+- The 65 looked like wrong verdicts. The three that were examined had a second copy in another extent, as after a hedged append, and their records had since been moved. The manual now says to list again before deleting.
+- Each `tyto status --dir` asks another node, so it always began a search and printed no object. The first request now waits up to a second.
+
 ## Divergence
 
 Two histories have no common record of what happened since they parted. The search lists a key if a diverged replica has a version and the cluster has an older one or none.

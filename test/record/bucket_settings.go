@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"sync/atomic"
 )
 
 const defaultEncryptionDocument = "<ServerSideEncryptionConfiguration><Rule><ApplyServerSideEncryptionByDefault><SSEAlgorithm>AES256</SSEAlgorithm></ApplyServerSideEncryptionByDefault></Rule></ServerSideEncryptionConfiguration>"
@@ -34,25 +35,31 @@ func setVersioning(bucket, status string) bool {
 }
 
 // probeWriteHeader returns a probe for a setting whose value is 1 if a PUT's response has a real value of header.
-func probeWriteHeader(bucket, header string) func(*node, int) (response, bool, bool) {
+func probeWriteHeader(bucket, header string, getBody func() string) func(*node, int) (response, bool, bool) {
 	return func(target *node, value int) (response, bool, bool) {
-		answer := sendRequest(target, request{method: "PUT", path: fmt.Sprint(bucket, "/", rand.IntN(8)), body: []byte("probe")})
+		answer := sendRequest(target, request{method: "PUT", path: fmt.Sprint(bucket, "/", rand.IntN(8)), body: []byte(getBody())})
 		isPresent := answer.headers.Get(header) != "" && answer.headers.Get(header) != "null"
 		return answer, isPresent == (value == 1), answer.status == 200
 	}
 }
 
 func runVersioningStateRound(bucket string) {
-	setting{subject: bucket, changeCount: 4, period: 2, probe: probeWriteHeader(bucket, "x-amz-version-id"),
+	setting{subject: bucket, changeCount: 4, period: 2, probe: probeWriteHeader(bucket, "x-amz-version-id", func() string { return plainMarker }),
 		change: func(value int) bool { return setVersioning(bucket, []string{"Suspended", "Enabled"}[value%2]) },
 	}.runRound(promiseVersioningState)
 }
 
 func runDefaultEncryptionRound(bucket string) {
-	setting{subject: bucket, changeCount: 3, period: 2, probe: probeWriteHeader(bucket, encryptionHeader),
+	const changeCount = 3
+	// After the last change, no body may reach a disk as plaintext.
+	var isPermanent atomic.Bool
+	getBody := func() string { return map[bool]string{false: plainMarker, true: secretMarker}[isPermanent.Load()] }
+	setting{subject: bucket, changeCount: changeCount, period: 2, probe: probeWriteHeader(bucket, encryptionHeader, getBody),
 		change: func(value int) bool {
 			if value%2 == 1 {
-				return configureBucket(bucket, "encryption", defaultEncryptionDocument)
+				isAcknowledged := configureBucket(bucket, "encryption", defaultEncryptionDocument)
+				isPermanent.Store(isAcknowledged && value == changeCount)
+				return isAcknowledged
 			}
 			return sendRequest(chooseNode(), request{method: "DELETE", path: bucket, query: url.Values{"encryption": {""}}}).isSuccess()
 		},

@@ -23,6 +23,7 @@ import (
 const s3PortOffset, rpcPortOffset, adminPortOffset = 0, 100, 200
 
 type process struct {
+	name           string
 	command        *exec.Cmd
 	exited         chan struct{}
 	isExitExpected atomic.Bool
@@ -103,19 +104,18 @@ func (n *node) startProcess() {
 	log, err := os.OpenFile(filepath.Join(*runDirectory, n.name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	requireSuccess(err)
 	defer log.Close()
-	started := &process{command: exec.Command(*binaryPath, append(arguments, strings.Fields(*serverFlags)...)...), exited: make(chan struct{})}
+	started := &process{name: n.name, command: exec.Command(*binaryPath, append(arguments, strings.Fields(*serverFlags)...)...), exited: make(chan struct{})}
 	started.command.Stdout, started.command.Stderr = log, log
 	started.command.Env = append(os.Environ(), "GOMAXPROCS=3", "TYTO_TOKEN="+token, "AWS_EC2_METADATA_DISABLED=true")
 	started.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	requireSuccess(started.command.Start())
 	n.process.Store(started)
-	name := n.name
 	go func() {
 		err := started.command.Wait()
-		promiseProcess.verify(started.isExitExpected.Load(), "%s exited at %.1f: %v", name, getTime(), err)
+		promiseProcess.verify(started.isExitExpected.Load(), "%s exited at %.1f: %v", started.name, getTime(), err)
 		// The documented memory bound for a cache of 64 MiB and 1,000 connections, in KiB.
 		if peak := started.command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss; peak > (80+512+125+880)<<10 && peak > getOwnPeakMemory() {
-			promiseProcess.reportViolation("%s reached %d MiB", name, peak>>10)
+			promiseProcess.reportViolation("%s reached %d MiB", started.name, peak>>10)
 		}
 		close(started.exited)
 	}()

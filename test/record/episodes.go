@@ -166,29 +166,6 @@ func runZoneAndTwoDisks(e *episode) {
 	stopNodes(diskNodes, syscall.SIGKILL)
 }
 
-// verifyRepair ends the restriction to damagedZone. Undetected damage does not change the status, so that takes a scrub.
-func verifyRepair() {
-	isHealthy := func() bool { return getStatus().Healthy }
-	if damagedZone == "" || !waitUntil(3, isHealthy) {
-		return
-	}
-	if _, err := nodes[0].runCommand(30, "scrub", damagedZone); err == nil && waitUntil(10, isHealthy) {
-		logProgress("zone %s is repaired", damagedZone)
-		damagedZone, damagedNodes = "", nil
-	}
-}
-
-// exceedsZoneAndNode reports whether the storage nodes among indexes are more than those of one zone and one other.
-func exceedsZoneAndNode(indexes []int) bool {
-	var zoneCounts [3]int
-	for _, index := range slices.Compact(slices.Sorted(slices.Values(indexes))) {
-		if index < *nodeCount {
-			zoneCounts[index%3]++
-		}
-	}
-	return zoneCounts[0]+zoneCounts[1]+zoneCounts[2]-slices.Max(zoneCounts[:]) > 1
-}
-
 func countEpisodes(kind string) int {
 	return len(slices.DeleteFunc(slices.Clone(episodes), func(fault *episode) bool { return fault.Kind != kind }))
 }
@@ -226,6 +203,7 @@ func injectFaults() {
 		if len(episodes)%len(kinds) == 0 {
 			random.Shuffle(len(kinds), func(first, second int) { kinds[first], kinds[second] = kinds[second], kinds[first] })
 		}
+		verifyRepair(min(15, getFaultTime()+30-getTime()))
 		sleepSeconds(max(0.5, getFaultTime()-getTime()))
 		current := &episode{Kind: kinds[len(episodes)%len(kinds)], Start: getTime()}
 		episodes = append(episodes, current)
@@ -254,10 +232,6 @@ func injectFaults() {
 			shardIDs[shard.ID] = true
 		}
 		logProgress("recovered in %.1f s; %d faults; %d shards, %d seen in all; problems %v", current.End-faultEnd, injectedFaultCount, len(status.Shards), len(shardIDs), status.Problems)
-		// A scrub takes seconds, so it is omitted while the faults are a minute behind their schedule.
-		if random.IntN(2) == 0 && getTime() < getFaultTime()+60 {
-			verifyRepair()
-		}
 	}
 	sleepSeconds(loadStart + duration.Seconds() - getTime())
 }

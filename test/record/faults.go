@@ -35,10 +35,6 @@ var (
 	episodes           []*episode
 	injectedFaultCount int
 	random             *rand.Rand
-	// damagedZone is the only zone that may lose data until the status is healthy again.
-	damagedZone string
-	// damagedNodes has the indexes of the nodes that may lack data until then.
-	damagedNodes []int
 )
 
 func selectNodes(candidates []*node, isSelected func(*node) bool) []*node {
@@ -66,13 +62,6 @@ func chooseVictim() []*node {
 		}
 	}
 	return chooseOne(nodes)
-}
-
-func chooseDamageZone() string {
-	if damagedZone == "" {
-		damagedZone = chooseZone()
-	}
-	return damagedZone
 }
 
 func (e *episode) logStep(format string, arguments ...any) {
@@ -128,11 +117,7 @@ func (e *episode) startFault(action string, targets []*node) (endFault func()) {
 			e.Affected = append(e.Affected, n.index)
 		}
 	}
-	if slices.Contains([]string{"fail-disk", "empty-disk", "corrupt-disk", "wipe", "delete-files", "roll-back"}, action) {
-		for _, n := range targets {
-			damagedNodes = append(damagedNodes, n.index)
-		}
-	}
+	recordDamage(action, targets)
 	healNodes := func() { sendFault(targets, map[string]any{"action": "heal"}) }
 	restartNodes := func() { stopNodes(targets, syscall.SIGKILL); startNodes(targets) }
 	switch action {

@@ -141,6 +141,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Forced recovery on real processes](reviews/forced-recovery-on-real-processes.md)
 - [Three extent faults that had been fixed on an inferred cause](reviews/inferred-extent-faults.md)
 - [Four faults that the first reviews left open](reviews/known-faults.md)
+- [A long record with every feature in use](reviews/long-record-of-all-features.md)
 - [The fixes for ordinary use, tested on real processes](reviews/plain-use-fixes-on-real-processes.md)
 - [Faults that only repetition found](reviews/rare-faults.md)
 - [Review of the read leases](reviews/read-leases-review.md)

@@ -26,7 +26,7 @@ A model that wrote none of the server listed the promises of the brief and the m
 | Versioning, encryption, S3 API | So do changes of versioning, default encryption, CORS rules, tags and lifecycle rules | The same. Four settings of a bucket change concurrently |
 | Policies | A session stays within each policy of its chain. Only a valid web identity gets a role | Nested sessions, a foreign token, and JWTs of an issuer on loopback |
 | Security | The audit log has every change and refusal, and no secret | Each such response's request ID is looked up, unless its node was killed or paused within 1 s |
-| Encryption | An object keeps its encryption, also across a rotation. SSE-C needs its key. No disk has the plaintext | Half of all bodies are encrypted and begin with a marker, for which every file is searched at the end |
+| Encryption | An object keeps its encryption, also across a rotation. SSE-C needs its key. No disk has the plaintext | Half of all bodies are encrypted and begin with a marker, for which changed files are searched every 20 s |
 | S3 API | An object keeps its storage class | Each read |
 | Erasure coding | Encoded data stays readable, also without a zone and two disks | Reads of objects that an inspection has shown without replicas |
 | Deployment | A draining node fails its health check and no request. Memory stays within its bound | Requests in the second after SIGTERM; each process's peak RSS |
@@ -49,5 +49,4 @@ The record checks these only in part:
 
 - A quota's refusal is required only if no fault overlaps it, since the manual lets a gateway lack the figures then.
 - A suspended bucket is checked for its version IDs, and not for the replacement of the version `null`.
-- The search for plaintext runs once, so it misses what compaction has freed by then.
 - No metric counts decoded reads. The reads without a zone and two disks need them for about half of the ranges.

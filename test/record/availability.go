@@ -14,7 +14,9 @@ var excusedCounts = map[string]int{}
 type faultContext struct {
 	kind string
 	// isAffected means that the request's own node had a fault.
-	isAffected, mayFail, mayLackFragments, hasNoMajority bool
+	isAffected, mayFail, mayLackFragments bool
+	// outageEnd is 0 unless the request began without a majority.
+	outageEnd float64
 }
 
 func (c faultContext) excusesFailure() bool { return c.isAffected || c.mayFail || c.mayLackFragments }
@@ -35,7 +37,9 @@ func findFaultContext(entry *operation) faultContext {
 		found.isAffected = found.isAffected || slices.Contains(fault.Affected, entry.Node)
 		found.mayLackFragments = found.mayLackFragments || fault.MayLackFragments && mayReadFragments
 		// A lease allows reads for 1 s.
-		found.hasNoMajority = found.hasNoMajority || entry.Start > fault.OutageStart+1 && entry.End < fault.OutageEnd
+		if entry.Start > fault.OutageStart+1 && entry.Start < fault.OutageEnd {
+			found.outageEnd = fault.OutageEnd
+		}
 	}
 	return found
 }
@@ -47,8 +51,8 @@ func checkAvailability(entry *operation) {
 	if strings.HasPrefix(entry.Kind, "invalid") {
 		return
 	}
-	if context.hasNoMajority && entry.Status != statusNotSent {
-		promiseMajority.verify(isUnknown(entry.Status), "%+v", *entry)
+	if context.outageEnd > 0 && entry.Status != statusNotSent {
+		promiseMajority.verify(isUnknown(entry.Status) || entry.End >= context.outageEnd, "%+v", *entry)
 	}
 	switch {
 	case !isFailed && !isSlow:

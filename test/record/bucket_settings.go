@@ -52,15 +52,24 @@ func runVersioningStateRound(bucket string) {
 func runDefaultEncryptionRound(bucket string) {
 	const changeCount = 3
 	// After the last change, no body may reach a disk as plaintext.
-	var isPermanent atomic.Bool
+	var isEnabled, isPermanent atomic.Bool
 	getBody := func() string { return map[bool]string{false: plainMarker, true: secretMarker}[isPermanent.Load()] }
-	setting{subject: bucket, changeCount: changeCount, period: 2, probe: probeWriteHeader(bucket, encryptionHeader, getBody),
+	probeHeader := probeWriteHeader(bucket, encryptionHeader, getBody)
+	setting{subject: bucket, changeCount: changeCount, period: 2,
+		probe: func(target *node, value int) (response, bool, bool) {
+			// The manual does not promise that the removal of a default ends encryption at once.
+			isPromised := isEnabled.Load()
+			answer, isEqual, isDefinite := probeHeader(target, value)
+			return answer, isEqual, isDefinite && isPromised
+		},
 		change: func(value int) bool {
 			if value%2 == 1 {
 				isAcknowledged := configureBucket(bucket, "encryption", defaultEncryptionDocument)
+				isEnabled.Store(isAcknowledged)
 				isPermanent.Store(isAcknowledged && value == changeCount)
 				return isAcknowledged
 			}
+			isEnabled.Store(false)
 			return sendRequest(chooseNode(), request{method: "DELETE", path: bucket, query: url.Values{"encryption": {""}}}).isSuccess()
 		},
 	}.runRound(promiseDefaultKey)

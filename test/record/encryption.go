@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync/atomic"
+	"time"
 )
 
 const encryptionHeader = "x-amz-server-side-encryption"
@@ -57,13 +58,15 @@ func readAllCustomerObjects() {
 	})
 }
 
-// checkPlaintextIsAbsent searches every file under directory. It returns the number of files with the marker of
+// checkPlaintextIsAbsent searches the files under directory that have changed since minTime. It returns the number of files with the marker of
 // unencrypted bodies, which shows that the search can find a body.
-func checkPlaintextIsAbsent(directory string) int {
+func checkPlaintextIsAbsent(directory string, minTime time.Time) int {
 	var paths []string
 	_ = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
-			paths = append(paths, path)
+			if info, err := entry.Info(); err == nil && !info.ModTime().Before(minTime) {
+				paths = append(paths, path)
+			}
 		}
 		return nil // The nodes delete files meanwhile.
 	})
@@ -77,4 +80,14 @@ func checkPlaintextIsAbsent(directory string) int {
 		}
 	})
 	return int(plainFileCount.Load())
+}
+
+var lastSearchTime time.Time
+
+// runPlaintextRound searches new files before compaction can delete them.
+func runPlaintextRound() {
+	minTime := lastSearchTime
+	lastSearchTime = time.Now().Add(-time.Second)
+	checkPlaintextIsAbsent(filepath.Join(*runDirectory, "disks"), minTime)
+	sleepSeconds(20)
 }

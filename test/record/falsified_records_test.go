@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -248,7 +249,7 @@ func TestPlaintextOnADiskIsDetected(t *testing.T) {
 	directory := t.TempDir()
 	requireDetection(t, promiseNoPlaintext, func() *[]byte { return new(generateBody(1, 100)) }, func(data *[]byte) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "extent"), *data, 0o600))
-		require.Equal(t, 1, checkPlaintextIsAbsent(directory))
+		require.Equal(t, 1, checkPlaintextIsAbsent(directory, time.Time{}))
 	}, map[string]func(*[]byte){"plaintext": func(data *[]byte) { *data = append(*data, generateBody(2, 100)...) }})
 }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 )
 
 func requireHealthyStatus(phase string) {
@@ -42,7 +43,7 @@ func checkFinalRead(entry *operation) {
 // checkFinalState returns the result of checkPlaintextIsAbsent.
 func checkFinalState() (plainFileCount int) {
 	var checks sync.WaitGroup
-	checks.Go(func() { plainFileCount = checkPlaintextIsAbsent(filepath.Join(*runDirectory, "disks")) })
+	checks.Go(func() { plainFileCount = checkPlaintextIsAbsent(filepath.Join(*runDirectory, "disks"), time.Time{}) })
 	requireHealthyStatus("after the load")
 	checks.Go(checkAllExpiry)
 	runScrub()

@@ -15,7 +15,7 @@ var scenarios = map[string]func(){
 	"retries": func() { runConcurrently(make([]bool, 6), 6, func(bool) { runRetryRound() }) },
 	"quota":   withNewBucket(runQuotaRound), "access": withNewBucket(runAccessRound), "sessions": withNewBucket(runSessionRound),
 	"versioning-state": withNewBucket(runVersioningStateRound), "default-encryption": withNewBucket(runDefaultEncryptionRound),
-	"key-expiry": withNewBucket(runKeyExpiryRound), "preflights": withNewBucket(runPreflightRound), "configuration": withNewBucket(runConfigurationRound),
+	"key-expiry": withNewBucket(runKeyExpiryRound), "plaintext": runPlaintextRound, "preflights": withNewBucket(runPreflightRound), "configuration": withNewBucket(runConfigurationRound),
 }
 
 func checkBucketRound() {

@@ -65,8 +65,9 @@ const (
 
 // findingTemplates has no Title for a cause whose title always has parameters.
 var findingTemplates = [causeCount]Finding{
-	causeNoMajority: {Severity: SeverityCritical, Action: "Open the console of a node that this one does not reach. If the cluster works there, repair the network. " +
-		`Otherwise start the missing nodes; if they will not return, follow "A shard without a leader" in docs/operations.md.`},
+	causeNoMajority: {Severity: SeverityCritical, Title: "This node reaches too few voters",
+		Action: "Check the status on a node that this one does not reach. If the cluster works there, repair the network. " +
+			`Otherwise start the missing nodes; if they will not return, follow "A shard without a leader" in docs/operations.md.`},
 	causeLostData: {Severity: SeverityCritical, Title: "Data is lost",
 		Action: "Bring back any absent node or disk. 'tyto lost' lists the objects: write them again, or delete them."},
 	causeDivergence: {Severity: SeverityCritical, Title: "Nodes hold writes that the cluster has lost",
@@ -100,7 +101,7 @@ var findingTemplates = [causeCount]Finding{
 		Action: "Wait while the voters catch up or move, and restart no node. If this persists, check that each zone has three nodes with a journal."},
 	causeMissingCopies: {Severity: SeverityWarning, Title: "Some data lacks copies",
 		Action: "Wait for repair. It replaces the copies of a node that is down after --repair-grace-period, if other disks have room."},
-	causePendingChecks: {Severity: SeverityWarning, Title: "The stored data is being checked", Action: "Wait, and restart no node. Requests are served meanwhile."},
+	causePendingChecks: {Severity: SeverityWarning, Title: "Checks of the stored data are pending", Action: "Wait for them before you restart a node."},
 	causeDeletionHold:  {Severity: SeverityWarning, Title: "Deletions are on hold"},
 	causeDifferentMasterKeys: {Severity: SeverityNotice, Title: "The nodes have different master keys",
 		Action: "Give every node the same --master-key-file."},

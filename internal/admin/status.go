@@ -224,7 +224,9 @@ func (s *Status) confirmVoters(ctx context.Context, recoverer Recoverer, cluster
 		return !slices.ContainsFunc(clusterMap.Shards, func(shard *topology.Shard) bool { return slices.Contains(shard.Voters, node.StoreId) })
 	})
 	var names []string
+	hasAnswered := make(map[topology.NodeID]bool)
 	for index, response := range journal.SurveyNodes(ctx, recoverer.Transport, recoverer.View, nodes) {
+		hasAnswered[nodes[index].Id] = response != nil
 		if response.GetStore() != nodes[index].StoreId || response.IsPassive {
 			names = append(names, nodes[index].Name)
 		}
@@ -232,9 +234,23 @@ func (s *Status) confirmVoters(ctx context.Context, recoverer Recoverer, cluster
 			s.addProblem(causeMarkerFailure, "node %s cannot write its journal marker, so its next restart counts as a reboot: %s", nodes[index].Name, failure)
 		}
 	}
-	if len(names) > 0 {
-		s.addProblem(causeMissingVoters, "voters that do not answer or have just started: %s", strings.Join(names, ", "))
+	cause := causeMissingVoters
+	if countShardsWithoutMajority(clusterMap.Shards, hasAnswered) > 0 {
+		cause = causeNoMajority
 	}
+	if len(names) > 0 {
+		s.addProblem(cause, "voters that do not answer or have just started: %s", strings.Join(names, ", "))
+	}
+}
+
+func countShardsWithoutMajority(shards []*topology.Shard, hasAnswered map[topology.NodeID]bool) (count int) {
+	for _, shard := range shards {
+		answering := slices.DeleteFunc(slices.Clone(shard.Voters), func(voter topology.StoreID) bool { return !hasAnswered[topology.GetStoreNode(voter)] })
+		if len(answering) <= len(shard.Voters)/2 {
+			count++
+		}
+	}
+	return count
 }
 
 func (s *Status) addNode(node *topology.Node, heartbeat *control.HeartbeatRequest) {

@@ -50,9 +50,10 @@ func (s *server) getTraffic(request *http.Request, _ struct{}) (*TrafficReport, 
 func buildTrafficReport(snapshot *topology.Snapshot, self topology.NodeID, trafficByName map[string]*control.Traffic) *TrafficReport {
 	report := &TrafficReport{ClusterID: snapshot.ClusterId, Node: snapshot.FindNode(self).GetName(), Findings: findingList{}}
 	var silentNames []string
+	hasAnswered := make(map[topology.NodeID]bool)
 	for _, node := range snapshot.Nodes {
 		report.Nodes = append(report.Nodes, NodeTraffic{Name: node.Name, Zone: node.Zone, Address: node.Address, Traffic: trafficByName[node.Name]})
-		if trafficByName[node.Name] == nil {
+		if hasAnswered[node.Id] = trafficByName[node.Name] != nil; !hasAnswered[node.Id] {
 			silentNames = append(silentNames, node.Name)
 		}
 	}
@@ -60,16 +61,10 @@ func buildTrafficReport(snapshot *topology.Snapshot, self topology.NodeID, traff
 		return report
 	}
 	slices.Sort(silentNames)
-	lacksMajority := func(shard *topology.Shard) bool {
-		answering := slices.DeleteFunc(slices.Clone(shard.Voters), func(voter topology.StoreID) bool {
-			return trafficByName[snapshot.FindNode(topology.GetStoreNode(voter)).GetName()] == nil
-		})
-		return len(answering) <= len(shard.Voters)/2
-	}
 	cause := causeSilentNodes
-	if slices.ContainsFunc(snapshot.Shards, lacksMajority) {
+	if count := countShardsWithoutMajority(snapshot.Shards, hasAnswered); count > 0 {
 		scope := "requests"
-		if slices.ContainsFunc(snapshot.Shards, func(shard *topology.Shard) bool { return !lacksMajority(shard) }) {
+		if count < len(snapshot.Shards) {
 			scope = "some keys"
 		}
 		cause = causeNoMajority

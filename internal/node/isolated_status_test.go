@@ -22,3 +22,13 @@ func TestStatusOfAnIsolatedNodeSaysThatTheOthersMayServe(t *testing.T) {
 		require.Contains(t, status.Problems, "down: "+isolated)
 	})
 }
+
+func TestStatusIsCriticalBeforeTheControllerMissesTwoZones(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		controller := cluster.getControllerName()
+		cluster.isolate(slices.DeleteFunc(slices.Clone(nineNodes), func(name string) bool { return name[0] != controller[0] }))
+		status, err := admin.GetStatus(t.Context(), cluster.nodes[controller])
+		require.NoError(t, err)
+		require.Equal(t, admin.SeverityCritical, status.Findings[0].Severity, status.Findings)
+	})
+}

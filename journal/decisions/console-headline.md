@@ -30,6 +30,18 @@ These were weighed by argument, not measured.
 | Render again only when a section's text changes | Free space changes in every poll, and with it the selection went. |
 | **Update the DOM in place, with keys** | The first version still lost the selection when a finding moved from the headline to the list, because it gained a heading without a key. |
 
+## Result
+
+The time from the fault to the right headline, in Chromium, on nine idle nodes that shared four cores. Each fault ran three times.
+
+| fault | seconds |
+|---|---|
+| Two zones killed | 0.8, 1.0, 0.9 |
+| Two zones paused | 2.5, 2.5, 2.5 |
+| The console's own node paused | 4.4, 4.0, 3.9 |
+
+`tyto status` has no traffic poll. In the second after two zones were killed, it first advised to wait, and said that requests were served. Its own survey of the voters now makes that critical.
+
 ## Seen in the screenshots
 
 - In a table, names such as `storage-a21` were squeezed to four characters a line beside the other columns. Nodes are now wrapping rows.

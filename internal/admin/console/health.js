@@ -73,7 +73,8 @@ function listFindings(status, traffic) {
     return silentNodes.every(isExplained) ? [] : finding;
   });
   const lacksMajority = findings[0]?.severity === "critical";
-  if (status.isCurrent) findings.push(...status.value.findings.filter((finding) => !lacksMajority || finding.severity === "critical"));
+  const isFurtherCause = (finding) => finding.severity === "critical" && finding.action !== findings[0].action;
+  if (status.isCurrent) findings.push(...status.value.findings.filter((finding) => !lacksMajority || isFurtherCause(finding)));
   else if (!lacksMajority && (status.failure || status.isOverdue)) findings.push(describeMissingStatus(status, report));
   else if (findings.length === 0) return null;
   return findings.sort((left, right) => SEVERITIES.indexOf(left.severity) - SEVERITIES.indexOf(right.severity));

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/encryption"
+	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/object"
 )
 
@@ -125,6 +127,27 @@ func TestNoNodeWritesPlaintextOnceADefaultIsSet(t *testing.T) {
 		require.NoError(t, cluster.putContent("c2", "public", public))
 		output, _ := cluster.readObject("c2", "bucket", "public")
 		require.Equal(t, object.EncryptionNone, output.Encryption)
+	})
+}
+
+// The announcement does not wait for the whole key lease of a node that is cut off.
+func TestReturningNodeWritesNoPlaintextUnderAMissedDefault(t *testing.T) {
+	runWithMasterKey(t, func(t *testing.T, cluster *testCluster, _ string) {
+		const secret = "sEcReT-pLaInTeXt"
+		var gateway string
+		for _, name := range nineNodes[1:] {
+			if !slices.ContainsFunc(cluster.nodes[name].GetStore().Replicas(), func(replica *journal.Replica) bool { return replica.LeaderTerm() != 0 }) {
+				gateway = name
+			}
+		}
+		require.NoError(t, cluster.putContent(gateway, "key", "public"))
+		cluster.isolate([]string{gateway})
+		require.NoError(t, cluster.getObjects("a1").SetDefaultEncryption(t.Context(), "bucket", true))
+		require.True(t, cluster.nodes[gateway].services.Load().keyLease.IsValid(), "the key lease has ended, so the test shows nothing")
+		cluster.network.Heal()
+		cluster.waitUntil(func() error { return cluster.putContent(gateway, "key", secret) })
+		cluster.runFor(5 * time.Second)
+		require.Zero(t, cluster.countFilesWith([]byte(secret)), "files with plaintext")
 	})
 }
 

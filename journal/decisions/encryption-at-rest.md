@@ -49,6 +49,10 @@ So the first PUT through each other gateway left plaintext of an object that was
 
 The lease uses clocks, so the refusal at the commit stays as the proof that no plaintext is ever referenced. A stream cannot be sent again, and gets a 503.
 
+The first version checked the wrong lease. The announcement waits 1 s for a silent node, as a new key does, but the gateway trusted its map for the 4.5 s of a revocation. An independent test paused a gateway
+across PutBucketEncryption, and found the plaintext of its next PUT in five to eight files. The gateway now uses the shorter lease (`TestReturningNodeWritesNoPlaintextUnderAMissedDefault`).
+With stopped clocks no lease helps. Only a read before every PUT to a plain bucket would, so that is a documented limit.
+
 ## Smaller decisions
 
 - An upload's ID has one more byte if it is encrypted, so a part of a plain upload still starts without a read.

@@ -64,6 +64,12 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     )
     add("--observe-seconds", type=float, default=10, help="duration that the table covers (default: 10)")
     add(
+        "--kill-zone-after",
+        type=float,
+        metavar="SECONDS",
+        help="kill zone c this long after the last load starts its first warm-up, and record the repair",
+    )
+    add(
         "--start-timeout",
         type=int,
         default=90,
@@ -136,7 +142,8 @@ def run_build(cluster: Cluster, build: Build, run_number: int, results: list[Res
             )
         for load_number, load in enumerate(options.loads, 1):
             load_name = f"{run_name}-load{load_number}"
-            report, own_failures = run_generators(cluster, credentials, load, load_name)
+            kill_seconds = options.kill_zone_after if load_number == len(options.loads) else None
+            report, own_failures = run_generators(cluster, credentials, load, load_name, kill_seconds)
             failures = cluster.wait_for_hosts(load_name, own_failures)
             phases = cluster.wait_for_hosts(f"{load_name}-phases", read_phase_seconds(cluster, load_name))
             if cluster.is_reporter:

@@ -28,6 +28,7 @@ S3_OFFSET, RPC_OFFSET, ADMIN_OFFSET, HOST_METRICS_OFFSET, COORDINATOR_OFFSET, GE
     910,
 )
 ZONES = "abc"
+KILLED_ZONE = "c"
 SEED_COUNT = 9
 LOOPBACK = "127.0.0.1"
 
@@ -104,6 +105,10 @@ class Cluster(abc.ABC):
     ) -> contextlib.AbstractContextManager[Credentials]:
         """Runs a healthy cluster of build until the block ends."""
 
+    @abc.abstractmethod
+    def kill_zone(self, load_name: str) -> None:
+        """Sends SIGKILL to the servers of KILLED_ZONE, once every host has called it."""
+
     def list_addresses(self, hosts: list[str], port_offset: int, count_per_host: int = 1) -> list[str]:
         return [
             f"{host}:{self.options.base_port + port_offset + index}"
@@ -143,6 +148,7 @@ class LocalCluster(Cluster):
         server_core_count = len(cores) * 3 // 4
         self.server_prefix = ["taskset", "--cpu-list", ",".join(cores[:server_core_count] or cores)]
         self.generator_prefix = ["taskset", "--cpu-list", ",".join(cores[server_core_count:])]
+        self.nodes: list[dict[str, Any]] = []
 
     def connect(self) -> None:
         serve_host_metrics(
@@ -172,7 +178,13 @@ class LocalCluster(Cluster):
                 (directory / "token").read_text().strip(),
             )
             self.wait_until_healthy(token)
+            self.nodes = description["nodes"]
             yield Credentials(token, description["access_key"], description["secret_key"])
+
+    def kill_zone(self, load_name: str) -> None:
+        for node in self.nodes:
+            if node["zone"] == KILLED_ZONE:
+                os.kill(node["pid"], signal.SIGKILL)
 
 
 class HostCluster(Cluster):
@@ -187,12 +199,8 @@ class HostCluster(Cluster):
         options = self.options
         first_client, port = options.clients[0], options.base_port + COORDINATOR_OFFSET
         builds = [(build.name, build.variables, build.flags) for build in options.builds]
-        proof = compute_hmac(
-            self.secret,
-            json.dumps(
-                [options.servers, options.clients, options.runs, options.generators, options.loads, builds]
-            ),
-        )
+        schedule = [options.runs, options.generators, options.loads, options.kill_zone_after]
+        proof = compute_hmac(self.secret, json.dumps([options.servers, options.clients, schedule, builds]))
         try:
             socket.gethostbyname(first_client)
         except OSError as error:
@@ -267,6 +275,11 @@ class HostCluster(Cluster):
                 )
             key = self.wait_for_hosts(f"{run_name}-key", key)
             yield Credentials(token, key["access_key"], key["secret_key"])
+
+    def kill_zone(self, load_name: str) -> None:
+        self.wait_for_hosts(f"{load_name}-kill", {})
+        if self.options.own_host in self.options.servers[ZONES.index(KILLED_ZONE) :: len(ZONES)]:
+            self.supervisor.kill_servers()
 
     def wait_for_hosts(self, name: str, values: dict[str, Any]) -> dict[str, Any]:
         return self.barrier.wait_for_hosts(name, values)

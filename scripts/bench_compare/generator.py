@@ -3,15 +3,18 @@
 import collections
 import contextlib
 import http.client
+import math
 import re
 import signal
 import sys
 import threading
+import time
 from typing import TextIO
 
 from .clusters import Cluster, Credentials, call_admin
 from .step_observer import observe_step
 from .supervisor import BenchError, read_last_line, run_process
+from .zone_loss import record_repair
 
 
 def build_command(cluster: Cluster, load: list[str], client_index: int) -> list[str]:
@@ -38,6 +41,7 @@ class ProgressFollower:
     def __init__(self, cluster: Cluster, token: str, load_name: str, log: TextIO) -> None:
         self.cluster, self.token, self.load_name, self.log = cluster, token, load_name, log
         self.partial_line = ""
+        self.first_warmup_time = math.inf
         self.step_threads: list[threading.Thread] = []
 
     def read_new_lines(self) -> None:
@@ -45,6 +49,8 @@ class ProgressFollower:
         for line in lines:
             if line.startswith("result: "):
                 print("   ", line.partition(" ")[2], file=sys.stderr)
+            elif line.startswith("warm-up"):
+                self.first_warmup_time = min(self.first_warmup_time, time.monotonic())
             elif line.startswith(("fixed step: ", "search step: ")):
                 self.step_threads.append(
                     threading.Thread(target=self.record_step, args=[len(self.step_threads) + 1], daemon=True)
@@ -90,14 +96,17 @@ def read_phase_seconds(cluster: Cluster, load_name: str) -> dict[str, dict[str, 
 
 
 def run_generators(
-    cluster: Cluster, credentials: Credentials, load: list[str], load_name: str
+    cluster: Cluster, credentials: Credentials, load: list[str], load_name: str, kill_seconds: float | None
 ) -> tuple[str, dict[str, str]]:
     """Returns the merged JSON report, and the error of each failed generator by its log's name.
 
     The report is empty on a server. A generator that found a wrong answer still prints one,
-    so the comparison continues.
+    so the comparison continues. Unless kill_seconds is None, a zone is killed that long after the first
+    warm-up has started, or when the generators have finished if that is earlier.
     """
     if not cluster.own_generator_indexes:
+        if kill_seconds is not None:
+            cluster.kill_zone(load_name)
         return "", {}
     variables = {"AWS_ACCESS_KEY_ID": credentials.access_key, "AWS_SECRET_ACCESS_KEY": credentials.secret_key}
     with contextlib.ExitStack() as stack:
@@ -129,6 +138,17 @@ def run_generators(
                     )
             return None not in exit_codes and not any(thread.is_alive() for thread in follower.step_threads)
 
+        if kill_seconds is not None:
+            if cluster.is_reporter:
+                cluster.supervisor.wait_until(
+                    lambda: have_finished() or time.monotonic() >= follower.first_warmup_time + kill_seconds
+                )
+                path = cluster.options.output_directory / f"{load_name}-repair.txt"
+                is_finished = threading.Event()
+                stack.callback(is_finished.set)
+                arguments = [cluster, credentials.token, path, is_finished]
+                threading.Thread(target=record_repair, args=arguments, daemon=True).start()
+            cluster.kill_zone(load_name)
         cluster.supervisor.wait_until(have_finished)
     failures = {
         log_path.name: read_last_line(log_path)

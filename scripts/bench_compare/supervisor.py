@@ -53,7 +53,12 @@ class Supervisor:
             try:
                 yield
             finally:
-                del self.log_paths_by_server[process]
+                self.log_paths_by_server.pop(process, None)
+
+    def kill_servers(self) -> None:
+        """Sends SIGKILL to the processes of run_server, whose exit is then no failure."""
+        while self.log_paths_by_server:
+            self.log_paths_by_server.popitem()[0].kill()
 
     def wait_until(
         self,

@@ -109,7 +109,7 @@ func (c *Controller) Run(ctx context.Context) {
 			c.config.KeyLease.loadedTerm.Store(0)
 		} else {
 			if c.observations == nil || c.observations.term != term {
-				c.observations, checkedVersion = newObservations(term, c.config.View, now), 0
+				c.observations, checkedVersion = newObservations(term, c.config.View, start, now), 0
 			}
 			c.observations.recentMaps.add(snapshot.Map)
 			c.observations.refreshLiveness(snapshot, now)

@@ -51,21 +51,23 @@ type observations struct {
 }
 
 // newObservations takes over the downtimes that view has from the previous controller, so that a
-// failover does not restart grace periods.
-func newObservations(term uint64, view *topology.View, now clock.Instant) *observations {
+// failover does not restart grace periods. The other nodes count as up since processStart, so that it does not
+// suspend balancing for stableThreshold either.
+func newObservations(term uint64, view *topology.View, processStart, now clock.Instant) *observations {
 	observed := &observations{
 		term: term, start: now, lastPlan: now, lastSpaceCheck: now,
 		nodes: map[topology.NodeID]observedNode{}, registrations: map[string]*Registration{},
 	}
 	for _, node := range view.Snapshot().Nodes {
-		observed.nodes[node.Id] = observedNode{lastSeen: now.Add(-view.GetDowntime(node.Id))}
+		observed.nodes[node.Id] = observedNode{lastSeen: now.Add(-view.GetDowntime(node.Id)), upSince: processStart}
 	}
 	return observed
 }
 
 func (o *observations) recordHeartbeat(id topology.NodeID, heartbeat *HeartbeatRequest, now clock.Instant) {
 	node := o.nodes[id]
-	if o.getHeartbeat(id, now).GetRegistration().GetIncarnation() != heartbeat.Registration.Incarnation {
+	isInherited := node.heartbeat == nil && node.upSince != 0 && o.getDowntime(id, now) == 0
+	if !isInherited && o.getHeartbeat(id, now).GetRegistration().GetIncarnation() != heartbeat.Registration.Incarnation {
 		node.upSince = now
 	}
 	node.heartbeat, node.lastSeen = heartbeat, now

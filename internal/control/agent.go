@@ -15,6 +15,8 @@ import (
 
 const (
 	transferTimeout = 3 * time.Second
+	// redirectPeriod is how long a stopping node stays after a handover, to learn of the successor and redirect the gateways to it.
+	redirectPeriod = 100 * time.Millisecond
 	// replacementTimeout covers a snapshot of a large shard. An interrupted replacement is resumed.
 	replacementTimeout = 30 * time.Minute
 )
@@ -261,6 +263,8 @@ func (a *Agent) HandOverLeadership(ctx context.Context) {
 			transfers.Go(func() {
 				if err := replica.TransferLeadership(ctx, voters[rand.IntN(len(voters))]); err != nil {
 					a.config.Logger.Warn("cannot hand over leadership", "shard", replica.ShardID(), "error", err)
+				} else {
+					clock.Sleep(ctx, redirectPeriod)
 				}
 			})
 		}

@@ -10,7 +10,24 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
 )
+
+func TestStoppingLeaderStaysUntilItCanRedirectToItsSuccessor(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.network.SetDefaultConditions(rpc.Conditions{Delay: 5 * time.Millisecond})
+		for _, running := range cluster.nodes {
+			if replicas := running.GetStore().ListLedReplicas(); len(replicas) > 0 {
+				running.services.Load().agent.HandOverLeadership(t.Context())
+				require.NotContains(t, []topology.StoreID{0, running.GetStore().ID()}, replicas[0].Status().Leader)
+				return
+			}
+		}
+		require.Fail(t, "no node leads a shard")
+	})
+}
 
 func TestStopEndsTheRetriesOfADownloadAtItsTimeout(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {

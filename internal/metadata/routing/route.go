@@ -68,6 +68,8 @@ type Leader struct {
 	// proxy, if not 0, is the voter that has forwarded the calls since proxySince.
 	proxy      topology.NodeID
 	proxySince time.Time
+	// isProbed is set once a failed connection to Node has caused a probe ahead of the route's timer.
+	isProbed atomic.Bool
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -162,6 +164,17 @@ func (r *Route) EndCall(isServed bool) {
 		r.hasFailed.Store(!isServed)
 	}
 	r.waitingCalls.Add(-1)
+	if !isServed {
+		r.probeIfLeaderIsUnreachable()
+	}
+}
+
+// probeIfLeaderIsUnreachable does not wait for the timer, because a leader that has stopped usually has a successor already.
+func (r *Route) probeIfLeaderIsUnreachable() {
+	leader := r.leader.Load()
+	if !leader.isProbed.Load() && !r.router.transport.IsReachable(leader.GetCallAddress()) && !leader.isProbed.Swap(true) {
+		r.probeVoters()
+	}
 }
 
 // EndSharedCall is EndCall for a caller that has waited for another call, which reports the outcome.
@@ -216,8 +229,13 @@ func (r *Route) isProbeDue() bool {
 
 func (r *Route) probeVoters() {
 	voters := r.shard.Load().Voters
-	for range min(probesPerInterval, len(voters)) {
-		r.probeNode(topology.GetStoreNode(voters[r.probeCursor.Add(1)%uint32(len(voters))]))
+	// A lost zone has three consecutive voters, which would take up whole intervals.
+	for visitedCount, probeCount := 0, 0; visitedCount < len(voters) && probeCount < probesPerInterval; visitedCount++ {
+		node := topology.GetStoreNode(voters[r.probeCursor.Add(1)%uint32(len(voters))])
+		if r.router.transport.IsReachable(r.router.view.GetAddress(node)) {
+			r.probeNode(node)
+			probeCount++
+		}
 	}
 	// A rebuild from a diverged replica can keep none of the listed voters. No new map then lists the root shard,
 	// or a shard whose generation is below that of another rebuild.

@@ -129,6 +129,32 @@ func TestCallLeavesARefusingLeaderAfterOneProbeInterval(t *testing.T) {
 	})
 }
 
+func TestCallLeavesAStoppedLeaderWithoutWaitingForTheProbeInterval(t *testing.T) {
+	for firstProbeIndex := range uint32(nodeCount) {
+		synctest.Test(t, func(t *testing.T) {
+			shard := makeShard(1, 1, "", "")
+			view := makeView(shard)
+			router := startNodes(t, view, func(topology.NodeID) *Hint { return &Hint{Shard: shard, Leader: 4, Term: 2} })
+			stoppedZone := view.Snapshot().CloneVT()
+			stoppedZone.Version++
+			for _, node := range stoppedZone.Nodes[:topology.VotersPerZone] {
+				node.Address += "-stopped"
+				_, err := LocateMethod.Call(t.Context(), router.transport, node.Address, &LocateRequest{})
+				require.Error(t, err)
+			}
+			require.True(t, view.Update(stoppedZone))
+			router.Observe(&Hint{Shard: shard, Leader: 1, Term: 1})
+			router.Find(nil).Route.probeCursor.Store(firstProbeIndex)
+			start := time.Now()
+			require.NoError(t, router.Call(t.Context(), nil, func(ctx context.Context, leader *Leader) error {
+				_, err := LocateMethod.Call(ctx, router.transport, leader.GetAddress(), &LocateRequest{})
+				return err
+			}))
+			require.Less(t, time.Since(start), probeInterval/4)
+		})
+	}
+}
+
 func TestProbesAreFrequentOnlyWhileANewLeaderIsLikely(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hint := &atomic.Pointer[Hint]{}

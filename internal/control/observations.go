@@ -51,15 +51,15 @@ type observations struct {
 }
 
 // newObservations takes over the downtimes that view has from the previous controller, so that a
-// failover does not restart grace periods. The other nodes count as up since processStart, so that it does not
-// suspend balancing for stableThreshold either.
-func newObservations(term uint64, view *topology.View, processStart, now clock.Instant) *observations {
+// failover does not restart grace periods. The other nodes count as up since firstLiveness, unless that is 0, so that it
+// does not suspend balancing for stableThreshold either.
+func newObservations(term uint64, view *topology.View, firstLiveness, now clock.Instant) *observations {
 	observed := &observations{
 		term: term, start: now, lastPlan: now, lastSpaceCheck: now,
 		nodes: map[topology.NodeID]observedNode{}, registrations: map[string]*Registration{},
 	}
 	for _, node := range view.Snapshot().Nodes {
-		observed.nodes[node.Id] = observedNode{lastSeen: now.Add(-view.GetDowntime(node.Id)), upSince: processStart}
+		observed.nodes[node.Id] = observedNode{lastSeen: now.Add(-view.GetDowntime(node.Id)), upSince: firstLiveness}
 	}
 	return observed
 }

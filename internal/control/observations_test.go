@@ -14,14 +14,14 @@ func TestNewControllerBalancesAtOnceAmongTheNodesThatStayedUp(t *testing.T) {
 	const stayedUp, wasDown, restarted, joined = 1, 2, 3, 4
 	view := topology.NewView(1, &topology.Map{Nodes: []*topology.Node{{Id: stayedUp}, {Id: wasDown}, {Id: restarted}}})
 	view.SetLiveness(&topology.Liveness{DownMilliseconds: map[topology.NodeID]int64{wasDown: time.Minute.Milliseconds()}})
-	processStart := clock.Instant(time.Hour)
-	now := processStart.Add(time.Hour)
-	observed := newObservations(2, view, processStart, now)
+	firstLiveness := clock.Instant(time.Hour)
+	now := firstLiveness.Add(time.Hour)
+	observed := newObservations(2, view, firstLiveness, now)
 	for _, id := range []topology.NodeID{stayedUp, wasDown, restarted, joined} {
 		observed.recordHeartbeat(id, &HeartbeatRequest{Registration: &Registration{Incarnation: 1}}, now)
 	}
 	observed.recordHeartbeat(restarted, &HeartbeatRequest{Registration: &Registration{Incarnation: 2}}, now)
-	for id, expected := range map[topology.NodeID]clock.Instant{stayedUp: processStart, wasDown: now, restarted: now, joined: now} {
+	for id, expected := range map[topology.NodeID]clock.Instant{stayedUp: firstLiveness, wasDown: now, restarted: now, joined: now} {
 		require.Equal(t, expected, observed.nodes[id].upSince, "node %d", id)
 	}
 }

@@ -93,16 +93,12 @@ func (c *Controller) Run(ctx context.Context) {
 	var checkedVersion uint64
 	// Followers time the epoch too, or a change of the controller would start its interval again.
 	var epoch uint32
-	// firstLiveness is when the process first had the liveness of any controller, or 0.
-	var epochStart, firstLiveness clock.Instant
+	var epochStart clock.Instant
 	for start := c.config.Clock.Now(); clock.Sleep(ctx, roundInterval); {
 		term := c.config.getRootStatus().Term
 		snapshot, now := c.config.View.Snapshot(), c.config.Clock.Now()
 		if snapshot.Epoch != epoch {
 			epoch, epochStart = snapshot.Epoch, now
-		}
-		if firstLiveness == 0 && c.config.View.GetLeaderHint(topology.RootShardID) != 0 {
-			firstLiveness = now
 		}
 		storedAge := time.Duration(snapshot.EpochAgeNanoseconds)
 		epochStart = min(epochStart, now.Add(-storedAge))
@@ -113,7 +109,7 @@ func (c *Controller) Run(ctx context.Context) {
 			c.config.KeyLease.loadedTerm.Store(0)
 		} else {
 			if c.observations == nil || c.observations.term != term {
-				c.observations, checkedVersion = newObservations(term, c.config.View, firstLiveness, now), 0
+				c.observations, checkedVersion = newObservations(term, c.config.View, now), 0
 			}
 			c.observations.recentMaps.add(snapshot.Map)
 			c.observations.refreshLiveness(snapshot, now)

@@ -21,6 +21,8 @@ type observedNode struct {
 	heartbeat *HeartbeatRequest
 	lastSeen  clock.Instant
 	upSince   clock.Instant
+	// isInherited is true if the node was up for the previous controller, and has not been down or restarted since.
+	isInherited bool
 }
 
 // observations is the controller's volatile state for one term. It does no I/O.
@@ -51,24 +53,22 @@ type observations struct {
 }
 
 // newObservations takes over the downtimes that view has from the previous controller, so that a
-// failover does not restart grace periods. The other nodes count as up since firstLiveness, unless that is 0, so that it
-// does not suspend balancing for stableThreshold either.
-func newObservations(term uint64, view *topology.View, firstLiveness, now clock.Instant) *observations {
+// failover does not restart grace periods.
+func newObservations(term uint64, view *topology.View, now clock.Instant) *observations {
 	observed := &observations{
 		term: term, start: now, lastPlan: now, lastSpaceCheck: now,
 		nodes: map[topology.NodeID]observedNode{}, registrations: map[string]*Registration{},
 	}
 	for _, node := range view.Snapshot().Nodes {
-		observed.nodes[node.Id] = observedNode{lastSeen: now.Add(-view.GetDowntime(node.Id)), upSince: firstLiveness}
+		observed.nodes[node.Id] = observedNode{lastSeen: now.Add(-view.GetDowntime(node.Id)), isInherited: true}
 	}
 	return observed
 }
 
 func (o *observations) recordHeartbeat(id topology.NodeID, heartbeat *HeartbeatRequest, now clock.Instant) {
 	node := o.nodes[id]
-	isInherited := node.heartbeat == nil && node.upSince != 0 && o.getDowntime(id, now) == 0
-	if !isInherited && o.getHeartbeat(id, now).GetRegistration().GetIncarnation() != heartbeat.Registration.Incarnation {
-		node.upSince = now
+	if o.getHeartbeat(id, now).GetRegistration().GetIncarnation() != heartbeat.Registration.Incarnation {
+		node.upSince, node.isInherited = now, node.isInherited && node.heartbeat == nil && o.getDowntime(id, now) == 0
 	}
 	node.heartbeat, node.lastSeen = heartbeat, now
 	o.nodes[id] = node
@@ -80,6 +80,13 @@ func (o *observations) getDowntime(id topology.NodeID, now clock.Instant) time.D
 		return now.Sub(node.lastSeen)
 	}
 	return 0
+}
+
+// isStable reports whether balancing may give work to a node. Hot shards do not wait for stableThreshold after a mere
+// change of the controller, which balancing itself can cause.
+func (o *observations) isStable(id topology.NodeID, now clock.Instant) bool {
+	heartbeat, node := o.getHeartbeat(id, now), o.nodes[id]
+	return heartbeat != nil && !heartbeat.IsStopping && (now.Sub(node.upSince) > stableThreshold || node.isInherited && len(o.loads.hotShards) > 0)
 }
 
 // getHeartbeat returns the last heartbeat of a node that is up, or nil.
@@ -140,18 +147,18 @@ func (o *observations) planActions(snapshot *topology.Snapshot, now clock.Instan
 		return
 	}
 	plan := &planner{snapshot: snapshot, voterGracePeriod: voterGracePeriod, sequences: o.sequences, conditions: map[topology.NodeID]nodeCondition{}}
-	for id, node := range o.nodes {
+	plan.shards = slices.Collect(maps.Values(o.ledShards.shards))
+	o.loads.updateLoads(plan.shards)
+	for id := range o.nodes {
 		heartbeat := o.getHeartbeat(id, now)
 		plan.conditions[id] = nodeCondition{
 			downtime:         o.getDowntime(id, now),
-			isStable:         heartbeat != nil && !heartbeat.IsStopping && now.Sub(node.upSince) > stableThreshold,
+			isStable:         o.isStable(id, now),
 			stolenCPUShare:   float64(heartbeat.GetStolenCpuShare()),
 			unreachableNodes: heartbeat.GetUnreachableNodes(),
 			divergedShards:   slices.Concat(heartbeat.GetDivergedShards(), heartbeat.GetBlockedShards()),
 		}
 	}
-	plan.shards = slices.Collect(maps.Values(o.ledShards.shards))
-	o.loads.updateLoads(plan.shards)
 	o.actions, o.lastPlan = plan.planActions(), now
 	o.sequences = plan.sequences
 }

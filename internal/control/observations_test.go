@@ -10,19 +10,20 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-func TestNewControllerBalancesAtOnceAmongTheNodesThatStayedUp(t *testing.T) {
+func TestNewControllerBalancesHotShardsAtOnceAmongTheNodesThatStayedUp(t *testing.T) {
 	const stayedUp, wasDown, restarted, joined = 1, 2, 3, 4
 	view := topology.NewView(1, &topology.Map{Nodes: []*topology.Node{{Id: stayedUp}, {Id: wasDown}, {Id: restarted}}})
 	view.SetLiveness(&topology.Liveness{DownMilliseconds: map[topology.NodeID]int64{wasDown: time.Minute.Milliseconds()}})
-	firstLiveness := clock.Instant(time.Hour)
-	now := firstLiveness.Add(time.Hour)
-	observed := newObservations(2, view, firstLiveness, now)
-	for _, id := range []topology.NodeID{stayedUp, wasDown, restarted, joined} {
+	now, ids := clock.Instant(time.Hour), []topology.NodeID{stayedUp, wasDown, restarted, joined}
+	observed := newObservations(2, view, now)
+	for _, id := range ids {
 		observed.recordHeartbeat(id, &HeartbeatRequest{Registration: &Registration{Incarnation: 1}}, now)
 	}
 	observed.recordHeartbeat(restarted, &HeartbeatRequest{Registration: &Registration{Incarnation: 2}}, now)
-	for id, expected := range map[topology.NodeID]clock.Instant{stayedUp: firstLiveness, wasDown: now, restarted: now, joined: now} {
-		require.Equal(t, expected, observed.nodes[id].upSince, "node %d", id)
+	require.False(t, observed.isStable(stayedUp, now))
+	observed.loads.updateLoads([]LedShard{{Report: &ShardReport{Shard: &topology.Shard{Id: 2}, Load: hotLoad}}})
+	for _, id := range ids {
+		require.Equal(t, id == stayedUp, observed.isStable(id, now), "node %d", id)
 	}
 }
 

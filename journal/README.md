@@ -94,6 +94,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [One slow disk or node](decisions/slow-nodes.md)
 - [Reading only what a small range needs](decisions/small-ranges.md)
 - [Small writes: hedge early, and share messages](decisions/small-writes.md)
+- [Packets on sparse connections](decisions/sparse-connections.md) **(not in the product)**
 - [Splits, merges and the rebuild of a lost shard](decisions/splits-and-merges.md)
 - [Leases when a clock stops](decisions/stopped-clocks.md)
 - [Reclamation when a clock has stopped](decisions/stopped-writer.md)

@@ -29,6 +29,8 @@ const (
 	// leaders with load follows the number of nodes. See journal/decisions/load-levelling.md.
 	splitLoadFactor = 2
 	minSplitLoad    = 6000
+	// Nodes of one machine use sharedSplitLoadFactor, because a busy leader there can use the cores of the others.
+	sharedSplitLoadFactor = 4
 	// The minimum is higher on few nodes: sharedSplitLoad divided by their number, up to maxMinSplitLoad. Their gateways
 	// batch well while a shard has that load, and each further shard adds its own rounds and Raft messages. See
 	// journal/decisions/read-rounds.md.
@@ -100,13 +102,13 @@ func measureCluster(snapshot *topology.Snapshot) clusterSize {
 
 func (c *ResizeConfig) getSplitLoad(size clusterSize, clusterLoad float64) float64 {
 	const minNodeCount = topology.ZoneCount * topology.VotersPerZone
-	nodeCount, dividend := max(minNodeCount, size.nodeCount), separateSplitLoad
+	nodeCount, dividend, factor := max(minNodeCount, size.nodeCount), separateSplitLoad, float64(splitLoadFactor)
 	if size.isOneMachine {
-		dividend = sharedSplitLoad
+		dividend, factor = sharedSplitLoad, sharedSplitLoadFactor
 	}
 	limit := float64(max(largeClusterSplitLoad, smallClusterSplitLoad*minNodeCount/nodeCount))
 	minimum := float64(min(max(minSplitLoad, dividend/nodeCount), maxMinSplitLoad))
-	return cmp.Or(c.SplitLoad, max(minimum, min(limit, splitLoadFactor*clusterLoad/float64(nodeCount))))
+	return cmp.Or(c.SplitLoad, max(minimum, min(limit, factor*clusterLoad/float64(nodeCount))))
 }
 
 // shardHistory is what a leader remembers of one range between intervals. It does no I/O.

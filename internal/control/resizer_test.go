@@ -64,6 +64,9 @@ func TestSplitLoadFollowsTheLoadPerNode(t *testing.T) {
 	for nodeCount, expected := range map[int]float64{9: 30_000, 36: 20_000, 1000: minSplitLoad} {
 		require.Equal(t, expected, (&ResizeConfig{}).getSplitLoad(clusterSize{nodeCount, true}, 0))
 	}
+	for isOneMachine, expected := range map[bool]float64{false: 28_000, true: 56_000} {
+		require.Equal(t, expected, (&ResizeConfig{}).getSplitLoad(clusterSize{9, isOneMachine}, 126_000))
+	}
 }
 
 func TestShardsSplitEarlierOnSeparateMachines(t *testing.T) {

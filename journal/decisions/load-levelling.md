@@ -31,6 +31,18 @@ On 36 nodes the first step has 77% of the best one, and the second 83%. The fall
 - **A shard is hot from 100 accesses a second.** The scans after a start reach 200, and moved voters for nothing. The limit is 500.
 - **Shards without a leader can be ignored.** During elections their voters were not counted, so the nodes appeared uneven.
 
+## Nine nodes on one machine
+
+Twice the load per node is 31,000 at the peak of nine nodes, where release 0.3 split at 60,000. That was why they peaked 4% below it: six to eight busy shards in place of two, and so
+0.6 to 0.7 socket writes per request in place of 0.45. These runs alternated, with 24 cores, disks in memory, 5,000 objects, 1,024 connections and steps of 3 s.
+
+| split load | requests/s | CPU, µs | socket writes | PUT p99, ms | busiest node over the mean |
+|---|---|---|---|---|---|
+| Twice the load per node | 140,100; 143,600; 141,800 | 152, 149, 150 | 0.64, 0.70, 0.63 | 41, 35, 31 | 1.1 |
+| `--shard-split-load 60000` | 149,800; 145,400; 152,000 | 140, 145, 139 | 0.53, 0.52, 0.52 | 31, 32, 32 | 1.2 |
+
+So nodes of one machine now split at four times their load, which reaches that limit of 60,000 at 135,000 requests/s. It changes nothing on 36 or 120 nodes, whose minimum is higher, or on separate machines.
+
 ## Slow machines
 
 One of ten separate machines had half of its CPU stolen. A latency cannot identify them, because leading raises it too, and the shard would move back and forth.

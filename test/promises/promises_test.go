@@ -124,6 +124,10 @@ func TestPromises(t *testing.T) {
 	require.NoError(t, err)
 	t.Logf("node %s applied %d splits and %d merges", s.nodes[0].Name, bytes.Count(log, []byte("applied a split")), bytes.Count(log, []byte("applied a merge")))
 	t.Logf("no violation: %d faults, %d requests answered, %d failed, %d writes found on the disks", total, answered, failed, s.auditedCount)
+	if *encodeFlag {
+		s.kill(devcluster.AllNodes)
+		newScenario(t, seed).checkEncodedData()
+	}
 }
 
 func newScenario(t *testing.T, seed uint64) *scenario {

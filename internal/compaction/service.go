@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -181,6 +182,7 @@ func NewService(config Config) *Service {
 	service.guard = &references.DeletionGuard{Table: config.Metadata, Client: service.extents, GetLossState: config.GetLossState}
 	service.encoder = &encoder.Encoder{
 		Client: service.extents, View: config.View, Table: config.Metadata, Clock: config.Clock, Retention: config.Retention, AfterStep: config.AfterEncodingStep,
+		Pacer: flow.NewEncodingPacer(config.Throttle, runtime.GOMAXPROCS(0)),
 	}
 	service.pins = newPinPoller(config.View, service.extents)
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{

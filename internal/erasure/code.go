@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"crypto/subtle"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
@@ -21,6 +22,9 @@ type Code struct {
 
 // codes maps the counts of data and parity fragments to their *Code.
 var codes sync.Map
+
+// scratchPool has the *[]byte into which Encode decodes.
+var scratchPool sync.Pool
 
 // GetCode returns the code in which any dataCount of dataCount+parityCount fragments determine the others.
 func GetCode(dataCount, parityCount int) (*Code, error) {
@@ -46,10 +50,20 @@ func (c *Code) Encode(fragments [][]byte) error {
 	if err := c.encoder.Encode(fragments); err != nil {
 		return err
 	}
+	scratch, _ := scratchPool.Get().(*[]byte)
+	if scratch == nil {
+		scratch = new([]byte)
+	}
+	defer scratchPool.Put(scratch)
+	length := len(fragments[0])
+	*scratch = slices.Grow((*scratch)[:0], min(c.dataCount, c.totalCount-c.dataCount)*length)
 	// Each round replaces the first data fragments by the next parity fragments.
 	for first := c.dataCount; first < c.totalCount; first += c.dataCount {
 		count := min(c.dataCount, c.totalCount-first)
 		decoded := make([][]byte, c.totalCount)
+		for index := range count {
+			decoded[index] = (*scratch)[index*length : index*length : (index+1)*length]
+		}
 		copy(decoded[count:], fragments[count:c.dataCount])
 		copy(decoded[first:], fragments[first:first+count])
 		if err := c.encoder.ReconstructData(decoded); err != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -54,6 +55,8 @@ type Encoder struct {
 	View   *topology.View
 	Table  Table
 	Clock  clock.Clock
+	// Pacer may be nil. Each of the two reads of an extent counts as half of its bytes.
+	Pacer *flow.EncodingPacer
 	// Retention delays the drop of the replicas.
 	Retention extent.RetentionPolicy
 	// AfterStep, if not nil, lets a test inject a fault.
@@ -189,6 +192,9 @@ func (e *Encoder) writeFragments(ctx context.Context, row *extent.Row) error {
 	contents := make([][]byte, set.GetFragmentCount())
 	for offset, end := uint64(0), set.GetContentLength(); offset < end; offset += uint64(len(contents[0])) {
 		length := int(min(extent.GetWindowSize(source.GetWindowSize()), end-offset))
+		if err := e.Pacer.Wait(ctx, int(set.DataCount)*length/2); err != nil {
+			return err
+		}
 		if err := cmp.Or(extent.ForEachFragment(encoding.Fragments, func(_ int, fragment *extent.Fragment) error {
 			contents[fragment.Index] = slices.Grow(contents[fragment.Index][:0], length)[:length]
 			return readPadded(ctx, source, contents[fragment.Index], uint64(fragment.Index)*end+offset, set.Length)
@@ -239,7 +245,11 @@ func (e *Encoder) scanExtent(ctx context.Context, set *extent.FragmentSet, disks
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for scanner.Offset < set.Length {
+		frameOffset := scanner.Offset
 		if _, err := scanner.ScanFrame(ctx, false); err != nil {
+			return nil, 0, err
+		}
+		if err := e.Pacer.Wait(ctx, int(scanner.Offset-frameOffset)/2); err != nil {
 			return nil, 0, err
 		}
 	}

@@ -12,8 +12,8 @@ const cacheEntryOverhead = 160
 // Cache holds verified blocks by write ID and block index, so moving a frame invalidates nothing.
 // A scan evicts no hot block. It is safe for concurrent use, and a nil Cache holds nothing.
 type Cache struct {
-	blocks              *fifocache.Cache[blockKey, []byte]
-	misses, shortMisses missTable
+	blocks                               *fifocache.Cache[blockKey, []byte]
+	misses, shortMisses, plaintextMisses missTable
 }
 
 type blockKey struct {
@@ -25,13 +25,14 @@ type blockKey struct {
 func New(capacity int64) *Cache {
 	return &Cache{
 		misses: newMissTable(capacity / extent.BlockSize), shortMisses: newMissTable(capacity / typicalShortBlockSize),
-		blocks: fifocache.New[blockKey](fifocache.Options[[]byte]{CapacityBytes: capacity, GetSize: func(block []byte) int { return cap(block) + cacheEntryOverhead }}),
+		plaintextMisses: newMissTable(capacity / extent.BlockSize),
+		blocks:          fifocache.New[blockKey](fifocache.Options[[]byte]{CapacityBytes: capacity, GetSize: func(block []byte) int { return cap(block) + cacheEntryOverhead }}),
 	}
 }
 
 // Get returns a block, which must not be modified. It does not allocate.
 func (c *Cache) Get(writeID extent.WriteID, blockIndex int64) ([]byte, bool) {
-	if c == nil {
+	if c == nil || blockIndex == plaintextIndex {
 		return nil, false
 	}
 	return c.blocks.Get(blockKey{writeID, blockIndex})

@@ -1,5 +1,5 @@
 // Package encryption has the keys and the stored format of encrypted objects. Only gateways encrypt and decrypt, so
-// every other component handles ciphertext. See journal/decisions/encryption-at-rest.md.
+// disks and other nodes get only ciphertext. See journal/decisions/encryption-at-rest.md.
 //
 // The plaintext of a part is cut into chunks, each sealed by AES-256-GCM with its index as the nonce. Every write
 // has a key of its own, which is derived from a random write ID, so no nonce is used twice.

@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"io"
 	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 
@@ -92,6 +93,52 @@ func TestEncryptedObjectsReturnEveryRange(t *testing.T) {
 				f.requireRanges(input, data, encryption.ChunkSize, plaintextBlockSize, extent.BlockSize)
 				actual := f.requireBytes(input, data)
 				require.Equal(f, []any{output.ETag, checksum, output.Encryption}, []any{actual.ETag, actual.Checksum, actual.Encryption})
+			}
+		}
+	})
+}
+
+func TestPopularPlaintextIsCachedOnlyForHoldersOfTheMasterKey(t *testing.T) {
+	runWithMasterKey(t, func(f *fixture) {
+		cache := f.reader.reader.GetCache()
+		// The last version is the cached one.
+		for index, requested := range []Encryption{withCustomerKey, withMasterKey, withMasterKey} {
+			data := generateBytes(plaintextBlockSize)[index:]
+			f.putEncrypted("key", Payload{Data: data}, requested)
+			f.requireRanges(GetInput{Key: "key", CustomerKey: requested.CustomerKey}, data, encryption.ChunkSize)
+			writeID := extent.WriteID(f.getPartRecord("key").WriteId)
+			plaintext, _ := cache.GetPlaintext(writeID)
+			require.Equal(f, requested.UsesMasterKey, bytes.Equal(data, plaintext))
+			block, _ := cache.Get(writeID, 0)
+			require.Len(f, block, int(encryption.GetStoredSize(int64(len(data)))), "other nodes must get the ciphertext")
+		}
+		f.reader.masterKeys = nil
+		_, err := f.get(GetInput{Key: "key"})
+		require.ErrorContains(f, err, "lacks the master key")
+	})
+}
+
+func TestReleasedDataDoesNotChangeAnotherOutput(t *testing.T) {
+	runWithMasterKey(t, func(f *fixture) {
+		for _, requested := range []Encryption{withCustomerKey, withMasterKey} {
+			var outputs []GetOutput
+			for index := range 12 {
+				key := strconv.Itoa(index % 2)
+				if index < 2 {
+					f.putEncrypted(key, Payload{Data: []byte(key)}, requested)
+				}
+				output, err := f.reader.GetObject(background, GetInput{Bucket: testBucket, Key: key, CustomerKey: requested.CustomerKey})
+				require.NoError(f, err)
+				if index%3 == 0 {
+					output.ReleaseData()
+					output.ReleaseData()
+				}
+				outputs = append(outputs, output)
+			}
+			for index, output := range outputs {
+				if index%3 != 0 {
+					require.Equal(f, strconv.Itoa(index%2), string(output.Data))
+				}
 			}
 		}
 	})

@@ -59,6 +59,15 @@ func (input *GetInput) predictRange() coherence.Range {
 // readPlaintextBlock sets output.Data to the selected range, whose stored bytes are inside one block of the record's only part.
 func (s *Service) readPlaintextBlock(ctx context.Context, secret *encryption.Secret, output *GetOutput) error {
 	part := output.record.Parts[0]
+	// Nothing that a customer's key has decrypted outlives its request.
+	if output.Encryption == EncryptionMasterKey && extent.IsInOneBlock(part.GetStoredRange(0, int64(part.Size))) {
+		if plaintext, err := s.readPopularPlaintext(ctx, secret, output.record); err != nil {
+			return err
+		} else if plaintext != nil {
+			output.Data = plaintext[output.Offset:][:output.Length]
+			return nil
+		}
+	}
 	storedOffset, storedLength := part.GetStoredRange(output.Offset, output.Length)
 	data, err := s.readBlock(ctx, output.record, storedOffset, storedLength)
 	if err != nil || secret == nil {
@@ -71,6 +80,25 @@ func (s *Service) readPlaintextBlock(ctx context.Context, secret *encryption.Sec
 		return toStorageFailure(err)
 	}
 	return nil
+}
+
+// readPopularPlaintext returns all bytes of an encrypted record with one block, or nil unless it is read often enough to cache them.
+func (s *Service) readPopularPlaintext(ctx context.Context, secret *encryption.Secret, record *metadata.Object) ([]byte, error) {
+	part, cache := record.Parts[0], s.reader.GetCache()
+	plaintext, isPopular := cache.GetPlaintext(extent.WriteID(part.WriteId))
+	if plaintext != nil || !isPopular {
+		return plaintext, nil
+	}
+	size := int64(part.Size)
+	sealed, err := s.readBlock(ctx, record, 0, encryption.GetStoredSize(size))
+	if err != nil {
+		return nil, err
+	}
+	if plaintext, err = decryptRange(secret.NewOpener(part.WriteId), make([]byte, 0, size), sealed, 0, size); err != nil {
+		return nil, toStorageFailure(err)
+	}
+	cache.PutPlaintext(extent.WriteID(part.WriteId), plaintext)
+	return plaintext, nil
 }
 
 // ReleaseData lets another request use the memory of Data, to which nothing may refer any longer. Calling it is optional.

@@ -39,6 +39,9 @@ func (r *Reader) CountShortMiss(writeID extent.WriteID, blockIndex int64) int {
 	return r.config.Cache.CountShortMiss(writeID, blockIndex)
 }
 
+// GetCache returns Config.Cache, which may be nil.
+func (r *Reader) GetCache() *blockcache.Cache { return r.config.Cache }
+
 // FetchRange reads a range that IsInOneBlock from a replica, and caches its block, or only the range if that is short. The result
 // must not be modified. age is the approximate time since the write, and affects only which replica is asked first.
 func (r *Reader) FetchRange(ctx context.Context, writeID extent.WriteID, segments []*extent.Segment, offset, length int64, age time.Duration) ([]byte, error) {

@@ -75,7 +75,7 @@ Each fault hits the zone of a busy leader, and each figure is of the requests th
 | The zone is killed | 75, 92, 104, 124, 132, 303 | 500 |
 | The zone is paused | 399, 786, 803, 803, 901, 938 | 1,000 |
 
-Three of the restarts miss the target by up to 25 ms, on cores where a step without a fault reaches 143 ms and the starting processes compete too. 36 nodes on idle cores were not measured.
+Three of the restarts miss the target by up to 25 ms, on cores where a step without a fault reaches 143 ms and the starting processes compete too. [36 nodes on idle cores](../measurements/failure-and-scale-targets.md) met it later, and showed that these steps ran at about 47% of the peak.
 The same runs stalled one node that leads little for 20 ms in every 100. The PUT p99 changed by factors of 0.4 to 2.8, with a median of 1.05, so they cannot decide target W1's limit of 1.5.
 
 That change at first counted every read as a failed call, because a read that shares a batch ended its wait with the same function. So any lookup over 40 ms probed two voters: on 120 machines,

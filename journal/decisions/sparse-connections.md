@@ -1,6 +1,6 @@
 # Packets on sparse connections
 
-**Not in the product.** The one attempt below is on the branch `try/scale-retained-byte`.
+**Not in the product.** Commit `bb2ffec` has the one attempt below.
 
 ## Problem
 
@@ -9,7 +9,7 @@ A gateway there sends each leader about 20 lookups a second. The guess was that 
 
 ## Method
 
-`scripts/packets/packets.sh bin/tyto 1500` on that branch starts 30 nodes of `c1215da` in their own network namespace, with an MTU of 60,000 and 1 ms between zones. `mixed` at 1,500/s on four busy shards gives each pair of a gateway and
+`scripts/packets/packets.sh bin/tyto 1500` of that commit starts 30 nodes of `c1215da` in their own network namespace, with an MTU of 60,000 and 1 ms between zones. `mixed` at 1,500/s on four busy shards gives each pair of a gateway and
 a leader about 10 lookups a second, and each of 900 S3 connections two requests. A capture of 6 s classifies each pure ACK by the segments that it acknowledges, and by their age.
 
 ## Counts

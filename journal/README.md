@@ -118,6 +118,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [The default path against 0.3](measurements/default-path-against-0.3.md)
 - [The default path with versioning, lifecycle, policies and encryption](measurements/default-path-with-features.md)
 - [The disk as the limit](measurements/disk-limit.md)
+- [The targets for failures and scale](measurements/failure-and-scale-targets.md)
 - [Measuring builds against each other](measurements/measurement.md)
 - [The cost of applying and listing](measurements/metadata-costs.md)
 - [The default path on 36 machines](measurements/on-36-machines.md)

@@ -14,7 +14,7 @@ const (
 )
 
 // GetPlaintext returns the decrypted bytes of a write, which must not be modified. The caller must have the write's key.
-// If they are absent, isPopular reports whether they are worth a PutPlaintext. See journal/decisions/encryption-at-rest.md.
+// If they are absent, isPopular reports whether they are worth a PutPlaintext. See journal/decisions/encryption-cost.md.
 func (c *Cache) GetPlaintext(writeID extent.WriteID) (plaintext []byte, isPopular bool) {
 	if c == nil {
 		return nil, false

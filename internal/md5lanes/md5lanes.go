@@ -1,5 +1,5 @@
 // Package md5lanes computes the MD5 of several streams in the lanes of vector registers. One stream cannot be split, and
-// takes about half as long as sixteen together. See journal/decisions/bytes-per-byte.md.
+// takes about half as long as sixteen together. See journal/decisions/bytes-per-byte.md and md5-library.md.
 package md5lanes
 
 import (

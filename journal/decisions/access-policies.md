@@ -83,6 +83,11 @@ Without tokens, no loss shows. With them, the runs cannot tell 0 from 6%. No ans
 - Sessions with the same policy text share the parsed policy. All of the benchmark's sessions do, as a table's workers would. With a different policy in each, expect the earlier 2.7%, and about 4.7% in all.
 
 With one key and warm caches, `BenchmarkVerify` rose from 1.4 to 1.8 µs (medians of three), for the bounded cache and two more blocks of SHA-256.
-The audit log is 0.3 to 0.6% of the profile. What remains is two cache lookups and the token's bytes. Remembering the session and the signing key in the connection would remove the lookups.
+The audit log is 0.3 to 0.6% of the profile. What remains is two cache lookups and the token's bytes. Remembering the session and the signing key in the connection would remove the lookups. The session [now keeps its signing key](encryption-cost.md), which removes one.
 
 Creating 10,298 keys through 64 clients took 8 s for the first thousand and 34 s for the tenth, on a loaded machine: each change copies and indexes all keys. The 300 that had expired made room.
+
+## Lifecycle rules in the audit log
+
+The log was written by the S3 and admin servers, so it lacked the deletions by rules. The sweep now records each command that was applied, and each whose outcome is unknown with status 503: if that one was applied, no later sweep would see the row.
+The state machine knows every outcome, but each of nine voters would write the line, and again at each replay. The lines have the priority of other changes, so with a slow output a large sweep can displace those of clients; both count as dropped.

@@ -85,3 +85,5 @@ The first sealing reader had its own buffer of 64 KiB, which every stalled uploa
 
 On 24 cores of their own, nine nodes [lose 6% of their peak in new clusters and 12% in used ones](../measurements/default-path-with-features.md#temporary-credentials-and-encryption), for 8 and 14% more CPU per request.
 That does not decide the target of 10%.
+
+[A later entry](encryption-cost.md) lowers these costs, and replaces the sealing reader and the scalar MD5.

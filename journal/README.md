@@ -34,6 +34,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Refusing a downgrade](decisions/downgrade-refusal.md)
 - [Downloads that outlast their version](decisions/download-pins.md)
 - [Encryption at rest: a derived key for each write, and sealed chunks inside ordinary blocks](decisions/encryption-at-rest.md)
+- [Removing the cost of encryption and of sessions](decisions/encryption-cost.md)
 - [Erasure coding by default](decisions/erasure-coding-by-default.md)
 - [Erasure coding of cold extents](decisions/erasure-coding.md)
 - [Exactly-once commits without a row per write](decisions/exactly-once-sessions.md)
@@ -60,6 +61,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Levelling the leaders by load](decisions/load-levelling.md)
 - [Relays for a popular key](decisions/lookup-relays.md)
 - [Why a lookup waits longer than a call](decisions/lookup-waits.md)
+- [Our own MD5 lanes stay: the one library is slower and shares one thread](decisions/md5-library.md)
 - [Naming the objects behind a loss](decisions/naming-lost-objects.md)
 - [Spreading a new bucket](decisions/new-bucket.md)
 - [Running beside one release, and opening the disks of all](decisions/old-releases.md)

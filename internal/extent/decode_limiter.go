@@ -15,6 +15,11 @@ const (
 	maxIdleLatency     = 150 * time.Millisecond
 	hedgePenaltyFactor = 16
 	maxHedgePenalty    = 30 * time.Second
+	// From this age a hedge needs only memory, so that a stalled disk fails no request while the slots are taken.
+	// Its queue timeout still keeps it off busy disks.
+	overdueHedgeDelay = 2 * time.Second
+	// overdueRetryInterval applies while it lacks that memory.
+	overdueRetryInterval = 100 * time.Millisecond
 )
 
 // DecodeLimiter bounds the decodes of a node's FragmentReaders, each of which reads DataCount times its range.
@@ -26,7 +31,7 @@ type DecodeLimiter struct {
 	inputBytes *flow.Pool
 }
 
-// NewDecodeLimiter returns a limiter under which the inputs of the decodes that are not hedges take their memory from inputBytes.
+// NewDecodeLimiter returns a limiter under which the inputs of the decodes without a hedge slot take their memory from inputBytes.
 func NewDecodeLimiter(inputBytes *flow.Pool) *DecodeLimiter {
 	return &DecodeLimiter{hedgeSlots: make(chan struct{}, maxHedgedDecodes), inputBytes: inputBytes}
 }
@@ -41,6 +46,14 @@ func (l *DecodeLimiter) reserveInputs(ctx context.Context, byteCount int64) (rel
 		return nil, err
 	}
 	return func() { l.inputBytes.Release(byteCount) }, nil
+}
+
+// tryReserveInputs is reserveInputs, but returns nil instead of waiting.
+func (l *DecodeLimiter) tryReserveInputs(byteCount int64) (release func()) {
+	if byteCount = min(byteCount, l.inputBytes.GetCapacity()); !l.inputBytes.TryAcquire(byteCount) {
+		return nil
+	}
+	return func() { l.inputBytes.Release(byteCount) }
 }
 
 // releaseHedgeSlot takes the latency of the slowest input that the hedge has used, or has awaited if it did not finish.

@@ -276,6 +276,11 @@ func (r *FragmentReader) fetchContent(ctx context.Context, piece fragmentRange) 
 			if delay, isLate = 2*delay, true; f.inputTarget > 0 || r.Limiter == nil {
 				f.requestMoreInputs()
 				timer.Reset(delay)
+				break
+			}
+			delay = 2 * r.HedgeDelay // Waiting for a slot does not lengthen it.
+			if remaining := overdueHedgeDelay - time.Since(f.startTime); remaining > 0 || !f.tryStartOverdueDecode() {
+				timer.Reset(max(remaining, overdueRetryInterval))
 			}
 		case hedgeSlots <- struct{}{}:
 			f.startHedgedDecode()
@@ -291,6 +296,13 @@ func (f *fragmentFetch) startRequiredDecode(ctx context.Context) (err error) {
 		f.requestMoreInputs()
 	}
 	return err
+}
+
+func (f *fragmentFetch) tryStartOverdueDecode() (hasStarted bool) {
+	if f.releaseLimit = f.Limiter.tryReserveInputs(int64(f.Set.DataCount) * int64(f.piece.length)); f.releaseLimit != nil {
+		f.requestMoreInputs()
+	}
+	return f.releaseLimit != nil
 }
 
 // startHedgedDecode takes over a hedge slot.

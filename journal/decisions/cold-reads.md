@@ -27,3 +27,8 @@ The cluster moves the same bytes as before, so on four cores, where CPU is the l
 Sums have no hedge. After a failure or the hedge delay the gateway decodes by itself, and ranks the disk that was named last. That would read twice on saturated disks, so a gateway whose fetches take over 400 ms uses no sums.
 
 The disk that has the range gets no short queue timeout. A replica's read moves on to an equal disk, but here the only alternative costs twelve reads.
+
+## A stalled disk and no slot
+
+The independent record got 503 for encoded objects with one stalled disk. Two gateways had been cut off for 1.5 s, their unfinished hedges kept both slots for 16 times that, and later reads waited for the stalled disk until their deadline.
+The slots had been the only protection of busy disks. The queue timeout now gives that too, so a read that is 2 s old decodes without a slot. In virtual time it takes 2 s instead of 15.

@@ -78,3 +78,20 @@ func TestDecodesWaitForTheMemoryOfTheirInputs(t *testing.T) {
 		}
 	})
 }
+
+func TestStalledDiskIsBypassedWhileTheHedgeSlotsArePenalized(t *testing.T) {
+	runWithClosedExtent(t, 600<<10, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node, object *extenttest.Object) {
+		encoding := encodeAndDropReplicas(t, cluster, object.GetExtent())
+		readFirstBlock := func() { requireRange(t, gateway, object, 0, extent.BlockSize) }
+		readFirstBlock()
+		setFragmentDiskDelay(cluster, encoding.Fragments, 1500*time.Millisecond)
+		measureConcurrentCalls(2, readFirstBlock)
+		setFragmentDiskDelay(cluster, encoding.Fragments, 0)
+		time.Sleep(2 * time.Second)
+
+		stalled := cluster.GetDisk(encoding.Fragments[0].Disk)
+		stalled.Stall()
+		defer stalled.Resume()
+		require.Less(t, measureConcurrentCalls(8, readFirstBlock), 2500*time.Millisecond)
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/url"
 	"sync/atomic"
+	"time"
 )
 
 const defaultEncryptionDocument = "<ServerSideEncryptionConfiguration><Rule><ApplyServerSideEncryptionByDefault><SSEAlgorithm>AES256</SSEAlgorithm></ApplyServerSideEncryptionByDefault></Rule></ServerSideEncryptionConfiguration>"
@@ -35,25 +36,30 @@ func setVersioning(bucket, status string) bool {
 }
 
 // probeWriteHeader returns a probe for a setting whose value is 1 if a PUT's response has a real value of header.
-func probeWriteHeader(bucket, header string, getBody func() string) func(*node, int) (response, bool, bool) {
+func probeWriteHeader(bucket, header string, getBody func(*node) string) func(*node, int) (response, bool, bool) {
 	return func(target *node, value int) (response, bool, bool) {
-		answer := sendRequest(target, request{method: "PUT", path: fmt.Sprint(bucket, "/", rand.IntN(8)), body: []byte(getBody())})
+		answer := sendRequest(target, request{method: "PUT", path: fmt.Sprint(bucket, "/", rand.IntN(8)), body: []byte(getBody(target))})
 		isPresent := answer.headers.Get(header) != "" && answer.headers.Get(header) != "null"
 		return answer, isPresent == (value == 1), answer.status == 200
 	}
 }
 
 func runVersioningStateRound(bucket string) {
-	setting{subject: bucket, changeCount: 4, period: 2, probe: probeWriteHeader(bucket, "x-amz-version-id", func() string { return plainMarker }),
+	setting{subject: bucket, changeCount: 4, period: 2, probe: probeWriteHeader(bucket, "x-amz-version-id", func(*node) string { return plainMarker }),
 		change: func(value int) bool { return setVersioning(bucket, []string{"Suspended", "Enabled"}[value%2]) },
 	}.runRound(promiseVersioningState)
 }
 
 func runDefaultEncryptionRound(bucket string) {
 	const changeCount = 3
-	// After the last change, no body may reach a disk as plaintext.
+	// After the last change, no body may reach a disk as plaintext, unless the clock of its gateway was stopped.
 	var isEnabled, isPermanent atomic.Bool
-	getBody := func() string { return map[bool]string{false: plainMarker, true: secretMarker}[isPermanent.Load()] }
+	getBody := func(target *node) string {
+		if isPermanent.Load() && time.Since(time.UnixMilli(target.clockResumeMillis.Load())) > 2*time.Second {
+			return secretMarker
+		}
+		return plainMarker
+	}
 	probeHeader := probeWriteHeader(bucket, encryptionHeader, getBody)
 	setting{subject: bucket, changeCount: changeCount, period: 2,
 		probe: func(target *node, value int) (response, bool, bool) {

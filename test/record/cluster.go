@@ -35,8 +35,10 @@ type node struct {
 	isGateway        bool
 	replacementCount int
 	audit            auditTrail
-	openStepCount    atomic.Int64
-	process          atomic.Pointer[process]
+	// clockResumeMillis is the Unix time at which the last stop-clock fault ended. It is in the future during one.
+	clockResumeMillis atomic.Int64
+	openStepCount     atomic.Int64
+	process           atomic.Pointer[process]
 }
 
 type accessKey struct {

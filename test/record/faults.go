@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // episode is one fault or several that overlap, from the injection until all nodes serve again.
@@ -134,9 +135,15 @@ func (e *episode) startFault(action string, targets []*node) (endFault func()) {
 		signalNodes(targets, syscall.SIGSTOP)
 		return func() { signalNodes(targets, syscall.SIGCONT) }
 	case "stop-clock":
+		setResumeTime := func(delay time.Duration) {
+			for _, n := range targets {
+				n.clockResumeMillis.Store(time.Now().Add(delay).UnixMilli())
+			}
+		}
+		setResumeTime(time.Hour)
 		sendFault(targets, map[string]any{"action": action})
 		signalNodes(targets, syscall.SIGSTOP)
-		return func() { signalNodes(targets, syscall.SIGCONT); healNodes() }
+		return func() { signalNodes(targets, syscall.SIGCONT); healNodes(); setResumeTime(0) }
 	case "step-clock":
 		e.ClockOffset = float64(random.IntN(1200) - 600)
 		sendFault(targets, map[string]any{"action": action, "offset_seconds": e.ClockOffset})

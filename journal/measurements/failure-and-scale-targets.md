@@ -52,7 +52,7 @@ Two defects could delay it:
 | No voter moved while any of the nine lagged by 100 to 200 ms. The parts of a split share their voters, so one slow or overloaded machine held them all | 18 processes, with a voter of the bucket's shard on a disk that takes 150 ms (`scripts/lag.sh`): **0 moves** in 12 s in both runs, and 24 and 17 afterwards | A hot shard's voters may lag while their nodes are up |
 | A new controller took every node for just started, and moved nothing for 6 s. Balancing itself can move the root shard's leader | In one of six runs with a core for each of 24 nodes, moves paused for 6 s after a split. That run's controller was not recorded, so the cause is an inference from the code | While any shard is hot, the nodes that stayed up count as stable |
 
-**Whether they explain the 32 s is not shown.** Those 24 nodes, every sixth of them slowed by busy loops, served over 70% of their 17,000 to 19,000 PUTs a second from the first second, with and without the first change, so they could not show a gain.
+**Whether they explain the 32 s is not shown.** Those 24 nodes, every sixth of them slowed by busy loops, served 13,000 to 17,000 PUTs in the first second and 17,000 to 19,000 in the last, with and without the first change, so they could not show a gain.
 And the steady PUT peak of 120 machines was never measured: at the 27 packets per PUT of 40,000/s, their 30,000 packets a second allow about 130,000/s, or 23 s.
 
 The second change first applied to idle clusters too. Their leaders then moved earlier after a restart of all nodes, a new leader repeated the record check, and tests that expect only one failed. It gains nothing there.

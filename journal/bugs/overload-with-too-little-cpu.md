@@ -29,6 +29,7 @@ in two periods, and a node that completes fewer builds a queue. On real processe
 
 **Cost.** None while the demand is within the slots. In a milder overload (`mixed`, two cores, 12,000 connections), no version gave `ServiceUnavailable`. Before served 18,547 and 16,562 requests a second,
 attempt 1 served 16,185 and 16,387, and attempt 3 served 15,988, with 15,000 to 21,000 refusals instead of 500 to 1,800. A loss of up to a tenth is possible there; that machine cannot resolve it.
+On six quiet cores with 18,000 connections, attempt 4 served 48,031, 51,345 and 46,014 requests a second, with about 29,000 `SlowDown` and no other error. My script ran out of time before the runs of the old version.
 
 **What remains.** A node admits everything in the first two seconds of an overload, as it must during a failover, and needs about four more to shrink its slots. Those requests can still reach their deadline.
 

@@ -43,7 +43,7 @@ Nine real processes with 18 disks of 5 MB/s, and 48 connections that read object
 | `e64e8bd` | 9.8 | 42 |
 | After | 72.0 | 0 |
 
-Reads of fragments have [their own bound](../reviews/erasure-coding.md) on hedges, and no queue timeout.
+Reads of fragments have [their own bound](../reviews/erasure-coding.md) on hedges. They got [a queue timeout](cold-reads.md) later.
 
 ## Clients that stall
 

@@ -138,7 +138,7 @@ The switches are in `43a0366`. A defect of my script lost the runs of attempt 10
 | 1 MiB PUT, MB/s | 650; 1,018; 1,324 | 630; 1,373; 1,479 | 0.74 | 877; 905; 823 | 1,000; 1,005; 1,041 |
 
 The PUTs came last on each cluster, and both builds of Tyto doubled from the first run to the third. I infer that they wrote to memory that the virtual machine had not touched yet, which the build that had
-stored more reached sooner. On new clusters, a build without lanes had 1,490, 1,392 and 1,224 MB/s against 1,304, 1,332 and 920 for 0.3. With attempt 9, new clusters on four cores of a busy machine had 259 and 263 MB/s against 208 and 221, alternating. **The final build's PUTs have no clean figure on 24 cores.**
+stored more reached sooner. On new clusters, a build without lanes had 1,490, 1,392 and 1,224 MB/s against 1,304, 1,332 and 920 for 0.3. With attempt 9, new clusters on four cores of a busy machine had 259 and 263 MB/s against 208 and 221, alternating. [Later runs on 24 cores](../measurements/write-targets.md#w2-large-bytes) gave 1.16 times the release's rate.
 
 SeaweedFS is 4.53 because the Go module proxy had no later version, and conda-forge has 4.18.
 

@@ -83,7 +83,7 @@ These runs have eight cores for each cluster and CUBIC. They are of attempt 4, w
 `flow.Memory` derives every share from `--memory-limit`. The queues of each peer and the state of requests have no share, so the node also
 compares its live heap with the limit, and sheds. With 3,000 connections of 200 KiB objects on one gateway, its peak resident memory was 1,051 MiB without a limit and
 352 MiB with `--memory-limit 300MiB`, which does not count the executable. It then served a third of the requests, and 210 got `ServiceUnavailable` rather than `SlowDown` (one run each).
-The semaphores that enforce the shares remain in their packages. One pool would let slow uploads take the memory of small writes.
+One pool would let slow uploads take the memory of small writes.
 
 ## What stands in the way
 
@@ -148,6 +148,21 @@ With `--unthrottled-repair` and row 10, repair received 15 to 16.6 of 24 MB/s fr
 - A FIFO bottleneck ignores the marks. There the windows had reached 14 / 29.
 - `fq_codel` and `fq` were not measured, because the kernel lacks them.
 
-On disks of 5 MB/s beside large GETs, small GETs have 2.2 / 6.5 and small PUTs 76 / 230. A piece of 64 KiB alone takes 13 ms there. Nothing was tried for saturated CPUs: Go's scheduler has no priorities.
+On disks of 5 MB/s beside large GETs, small GETs have 2.2 / 6.5 and small PUTs 76 / 230. A piece of 64 KiB alone takes 13 ms there. Saturated CPUs have [their own attempts](../measurements/write-targets.md#w4-small-requests-beside-large-ones).
 
-**One scheduler is not reached.** `flow.Throttle` stays as the only bound on background work's use of CPUs and of FIFO links; [its attempts](repair-rate.md) are separate. The remaining semaphores enforce shares of memory.
+## What was folded, and what stays
+
+The writer, the reader, the decodes and the listings had ten semaphores of their own. Those of the decodes and the listings, 256 MiB together, were missing from the sum that `--memory-limit` divides.
+One table in `flow` now has every share, `flow.Pool` enforces them, and each pool exports its use. The sum is computed from that table, so a share cannot be left out.
+
+| Limit that stays outside | What it bounds | Why |
+|---|---|---|
+| `flow.Throttle` | Background bytes on links, and their CPU and disk time | It is the only scheduler that a FIFO link has: without it, the p99 during repair was [4.4 s](repair-rate.md). Taking only its role on disks away [doubled or tripled the median PUT](../measurements/write-targets.md#w5-repair) on slow disks, because a disk's window allows more delay than W5 |
+| `s3.limit` | Request bodies, requests and connections, for each access key | It refuses instead of waiting, and keeps a reserve for other keys. The bodies' sizes come from the table |
+| The journal's rates for snapshots and its scrub; its slots for log reads | The journal's disk; file descriptors | Pebble does that disk's I/O, which no scheduler delays. A snapshot restores a voter, and must not fall to the throttle's floor |
+| Compaction's slots, and the writer's slot for relocations | Jobs that run at a time | They are mutual exclusion, or bound garbage in progress. The jobs' bytes pass through the schedulers |
+| Slots for blocking lookups and block fills; hedged decodes; the segments of one upload | Goroutines, and added load | They count operations, not a share of a resource |
+| Rates of orphan lookups, garbage estimates and log lines | Load on other nodes' shards, and on the log | The same |
+
+So each data disk has one scheduler and each node one budget, but **a link has no single scheduler**: it has the marks, and the throttle for background bytes.
+The fifth copy's backlog and the buffers of background jobs have fixed bounds and no share; only the check of the live heap covers them.

@@ -133,6 +133,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Scale-out to 120 machines](measurements/scale-out.md)
 - [Where the time goes on 120 machines](measurements/where-the-time-goes.md)
 - [Where a small PUT spends its time](measurements/write-path-speed.md)
+- [The targets for writes, large objects and repair](measurements/write-targets.md)
 - [The main job through a zone's loss, before and after protocol version 4](measurements/zone-loss-on-36-nodes.md)
 
 ## Reviews

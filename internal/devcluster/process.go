@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -102,8 +103,7 @@ func (c *Cluster) startProcess(ctx context.Context, description *Description, no
 	threadCount := max(2, (runtime.GOMAXPROCS(0)*5/2+len(description.Nodes)-1)/len(description.Nodes))
 	// No load balancer needs the drain delay. An older release ignores these variables, but would refuse the flags.
 	auditSetting := "TYTO_AUDIT_LOG=" + c.GetAuditPath(node.Name)
-	masterKeySetting := "TYTO_MASTER_KEY_FILE=" + c.GetMasterKeyPath()
-	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount), "TYTO_DRAIN_DELAY=0s", auditSetting, masterKeySetting}, os.Environ()...)
+	command.Env = slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount), "TYTO_DRAIN_DELAY=0s", auditSetting}, c.listMasterKeySettings(), os.Environ())
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if c.isOwner() {
 		killWithParent(command.SysProcAttr)

@@ -50,3 +50,46 @@ The record checks these only in part:
 - A quota's refusal is required only if no fault overlaps it, since the manual lets a gateway lack the figures then.
 - A suspended bucket is checked for its version IDs, and not for the replacement of the version `null`.
 - No metric counts decoded reads. The reads without a zone and two disks need them for about half of the ranges.
+
+## Finds
+
+Each was repeated outside the record, did not occur without its trigger, and was fixed by the code's owner.
+
+| Trigger | Result | Repeated | Cause |
+|---|---|---|---|
+| A gateway has cached a bucket before it gets a quota | Its next upload passed the quota, after any time | On nine processes, 15 s after the quota | The check trusted a cached record without a quota |
+| A node resumes from a pause during a GET of a deleted key | The 404 lacked `x-amz-delete-marker`, once in 21,048 requests | In a unit test that empties the bucket cache: 100 of 200 | An emptied cache counted as "no versioning" |
+| A gateway is paused while PutBucketEncryption runs, and resumes within 4.5 s | It wrote a later PUT's plaintext to five or more files, and then wrote it again encrypted | On nine processes | The call waited for a lease of 1 s, and the gateway relied on one of 4.5 s. With a stopped clock it remains possible, which is now a limit |
+| One disk stalls within 30 s of a short outage | Three GETs of encoded objects got 503 | On nine processes: 6 of 12, and none after the fix | The unfinished hedges of the outage held both slots, and a read without a slot waited for the stalled disk |
+
+The third began as a false alarm. A paused node encrypted a PUT after the default had been removed, which the manual does not forbid, so that direction is no longer probed.
+The same stale cache in the other direction was the fault.
+
+One wrong guess: 37 rows were "restored for a referenced extent" without any recovery. That was while one zone was paused and another corrupt. By the code, the orphan check
+then cannot confirm two copies of moved frames and keeps their old files, as the manual says. No read failed afterwards.
+
+## The checker can fail
+
+`go test ./test/record` gives the checks valid records and falsified ones. A build with `-tags failpoints` also broke one rule at a time, in one run each of 45 s on nine nodes with four faults. Without a failpoint that run passed.
+
+| Failpoint | Violations |
+|---|---|
+| `ignore-session-policy` | 86 of sessions |
+| `keep-earlier-grants` | 1 of grants |
+| `keep-earlier-policy`; `look-up-under-earlier-policy` | 50 of policies and 96 of CORS rules; 15 of policies |
+| `overwrite-version` | 17 of versions, 7 of restores and 8 of expiry |
+| `join-sent-relay-request` | 9 of linearizability |
+| `store-plaintext-in-cached-bucket` | 53 of default encryption, which then included its removal |
+| `omit-last-byte` | Nine kinds, with 18,884 of bytes |
+| `commit-plaintext-under-default`, `expire-without-recheck`, `expire-retained-version`, `revoke-without-floors`, `count-writes-after-cursor` | **None.** Each removes a second defence or needs a narrow race, so the record is weak evidence for those rules; `test/mutation` covers them |
+
+## Trials
+
+All had 18 nodes and two gateways, on 8 to 12 cores that other programs shared. The machine's load was 40 to 190 on 32 cores.
+
+| Build | Load | Faults | Violations |
+|---|---|---|---|
+| `c1215da` | 2 min | 10 | The quota |
+| `8ac67a9` | 14 min | 75 | The quota, four times, and the marker. One recovery took over 30 s while another program exhausted the memory |
+| `f6d15b6` | 14 min | 70 | 637 failed requests and a recovery of 33 s, after a node returned. The median request already took 0.25 s before that, so starved cores are the likely cause. The checker's own timer did not stall |
+| `df41ef7` | 11 min | 70 | The stalled disk. The first scrub could not verify two files, because a merge blocked a shard for 5 s while a test suite ran on the same cores; the second scrub passed |

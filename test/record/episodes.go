@@ -33,6 +33,15 @@ var faultKinds = map[string]struct {
 	"zone-loss": {2, func(e *episode) {
 		e.runFault(chooseAction("wipe roll-back corrupt-disk"), listStorageNodes(listZoneNodes(chooseDamageZone())))
 	}},
+	// The other kinds may choose only journals to corrupt.
+	"data-corruption": {1, func(e *episode) {
+		targets := listStorageNodes(listZoneNodes(chooseDamageZone()))
+		injectedFaultCount++
+		e.logStep("corrupt-disk %v 1", targets)
+		recordDamage("corrupt-disk", targets)
+		sendFault(targets, map[string]any{"action": "corrupt-disk", "disk": "1"})
+		holdFault()
+	}},
 	"zone-and-disk": {2, func(e *episode) {
 		other := chooseOne(listStorageNodes(listZoneNodes(chooseDamageZone())))
 		endZoneFault := e.startFault(chooseAction("kill pause isolate"), listZoneNodes(chooseOne(listOtherZoneNodes(damagedZone))[0].zone))

@@ -139,6 +139,7 @@ Each entry records what was known when it was written: the problem, the options 
 ## Reviews
 
 - [Independent test of policies, tokens, the audit log and encryption](reviews/access-and-encryption.md)
+- [Independent test of the caches, the memory shares and the bucket settings](reviews/caches-shares-and-bucket-settings.md)
 - [Changed tests, and the reproductions of fixed bugs](reviews/changed-tests-and-old-reproductions.md)
 - [Twenty contradictions in the documents](reviews/contradictions.md)
 - [Independent test of erasure coding](reviews/erasure-coding.md)

@@ -65,15 +65,15 @@ func (r *Reclaimer) checkFrames(ctx context.Context, id extent.ID, frames []*ext
 }
 
 func (r *Reclaimer) readLiveness(ctx context.Context, request *metadata.ReadRequest, report func(*metadata.FrameQuery, bool, *extent.Segment, []byte)) error {
-	for len(request.Frames) > 0 {
-		request.Key = request.Frames[0].Key
+	for queries := request.Frames; len(queries) > 0; {
+		request.Key, request.Frames = queries[0].Key, queries[:min(len(queries), maxStepFrames)]
 		response, err := r.readWithFence(ctx, request, r.view.Snapshot().OldestActiveEpoch)
 		if err != nil {
 			return err
 		}
 		for index, isReferenced := range response.IsLive {
-			report(request.Frames[0], isReferenced, response.Relocations[uint32(index)], response.RowLocators[uint32(index)])
-			request.Frames = request.Frames[1:]
+			report(queries[0], isReferenced, response.Relocations[uint32(index)], response.RowLocators[uint32(index)])
+			queries = queries[1:]
 		}
 	}
 	return nil

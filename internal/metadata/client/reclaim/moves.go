@@ -70,7 +70,11 @@ func (r *Reclaimer) commitMoves(ctx context.Context, moves []frameMove) (uncerta
 		command.Moves = append(command.Moves, move.SegmentMove)
 		command.ExtentIds = append(command.ExtentIds, move.Segment.ExtentId)
 	}
-	for index, err := range r.shards.CommitAll(ctx, commands) {
+	var failures []error
+	for step := range slices.Chunk(commands, maxStepFrames) {
+		failures = append(failures, r.shards.CommitAll(ctx, step)...)
+	}
+	for index, err := range failures {
 		if command := commands[index]; errors.Is(err, metadata.ErrConflict) {
 			for _, move := range movesByCommand[command] {
 				uncertain = append(uncertain, frameMove{move.owner, move.CloneVT()})

@@ -27,7 +27,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [The size of the cluster map](decisions/cluster-map-size.md)
 - [The default coherence mode](decisions/coherence-modes.md)
 - [The coherence protocol: what differs from the starting design](decisions/coherence-protocol.md)
-- [Reads of encoded data](decisions/cold-reads.md)
+- [Reads of encoded data, and the pace of encoding](decisions/cold-reads.md)
 - [A console that says what is wrong](decisions/console-headline.md)
 - [Mutants that failed CI on correct code](decisions/deterministic-mutants.md)
 - [Keeping and reporting a diverged history](decisions/divergence.md)

@@ -128,6 +128,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [503s on 120 nodes without a fault](measurements/planned-changes-at-scale.md)
 - [Power loss on separate machines](measurements/power-loss-on-machines.md)
 - [The speed of the read path](measurements/read-path-speed.md)
+- [The read targets: profiles, limits and attempts](measurements/read-targets.md)
 - [The runs behind the figures of release `b35770d`](measurements/release-measurements.md)
 - [Releases 0.1, 0.2 and 0.3 side by side](measurements/releases-compared.md)
 - [Scale-out to 120 machines](measurements/scale-out.md)

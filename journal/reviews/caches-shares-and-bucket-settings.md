@@ -2,7 +2,7 @@
 
 A tester (a model) that had not written the code read the changes since `c1215da` and ran 9 or 15 real servers on four cores of an
 overloaded machine, with disks in memory. **No acknowledged write was lost, no answer was wrong, and no key or tag leaked.**
-The builds were from `a2ad3788` to `ee6916c8`. Each row is one run.
+The builds were from `a2ad3788` to `bae4cba5`. Each row is one run.
 
 The client compared every body with the bytes of its write ID, and every read of an overwritten key with the last acknowledged write.
 Sizes lay at and beside the limits of chunks, blocks and segments. Three quarters of the objects had SSE-S3, except in the upgrade and on
@@ -34,6 +34,7 @@ the filling disks. Caches had 16 or 32 MiB.
 | Headers and routes | 9,316 random combinations of method, path, query and headers | No 500 and no closed connection |
 | Rolling upgrade from `5292a6e` | Under load, with the new settings and classes tried at three stages | No 503. They got 400 until the last node was upgraded. |
 | Data of `c1215da` | Replicated and encrypted objects opened, then encoded | All right |
+| Compaction in steps of 64 frames | 5,000 small objects read during 27,434 overwrites, while 19 MiB were moved and 33 extents deleted | 199,073 reads right |
 
 ## False alarms, and gaps
 

@@ -1,6 +1,6 @@
 # A merged shard revived, and its new writes were deleted
 
-**Found** as a suspicion in the issues, and reproduced by an independent tester (a model). One zone missed a merge, one was rolled back to before it, and
+**Found** as a suspicion, and reproduced by an independent tester (a model). One zone missed a merge, one was rolled back to before it, and
 the third was paused. The absorbed shard acknowledged a write, which vanished when the merge was applied. The status was healthy.
 
 **Cause.** The absorbed shard outwaited the paused zone, and forgot its tombstones after 15 s. Its neighbor waited, and later replicated the merge, which

@@ -1,6 +1,6 @@
 # A download kept a stopping node running
 
-**Found by** the lead developer (a model), with `test/record` on 18 nodes.
+**Found by** a model, with `test/record` on 18 nodes.
 
 **Symptom.** All nodes got SIGTERM at once. One still ran 20 s later, and its goroutines showed a download that retried the lookup of an extent.
 The server gives up at that time, exits with an error and blames a stalled disk. No data was lost.

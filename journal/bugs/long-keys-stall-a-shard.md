@@ -1,6 +1,6 @@
 # Many rows with long keys stalled a shard
 
-**Found by** the lead developer (a model). The script of [the upload clean-up](upload-cleanup-crash-loop.md) writes 2 million parts of one key that takes 2 KiB in a row,
+**Found by** a model. The script of [the upload clean-up](upload-cleanup-crash-loop.md) writes 2 million parts of one key that takes 2 KiB in a row,
 and twice reached only about 850,000 in its 800 s.
 
 **Symptom.** With no fault, the rate fell from 2,700 to about 700 parts/s in three of five runs, and thousands of requests got `ServiceUnavailable`. The three runs of `b42705b`,

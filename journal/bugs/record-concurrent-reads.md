@@ -1,6 +1,6 @@
 # The long record could not decide ten histories
 
-**Found by** the lead developer (a model), in a 30-minute record of 0ddb12e on 20 nodes.
+**Found by** a model, in a 30-minute record of 0ddb12e on 20 nodes.
 
 **Symptom.** Porcupine reached its timeout of 20 s for 10 of 50,512 keys.
 

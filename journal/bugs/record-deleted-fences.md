@@ -1,6 +1,6 @@
 # The long record reported extents that wait for a lost disk
 
-**Found by** the lead developer (a model), in a 30-minute record of 0ddb12e on 20 nodes.
+**Found by** a model, in a 30-minute record of 0ddb12e on 20 nodes.
 
 **Symptom.** Three minutes after every object had been deleted, 690 MiB of extent files remained. The checker reported two extents with five copies each.
 

@@ -1,6 +1,6 @@
 # Two stopped clocks gave stale reads
 
-**Found by** an independent tester of the core (a model). The manual listed it as an assumption, which the brief does not allow.
+**Found by** an independent tester of the core (a model). The manual listed it as an assumption, which the requirements do not allow.
 
 **Symptom.** A gateway and a leader in another zone were paused with their clocks stopped, and the key was overwritten. After they resumed,
 14 to 31 of 60 reads returned the old version.

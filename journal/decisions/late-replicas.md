@@ -2,7 +2,7 @@
 
 ## The problem
 
-DESIGN.md makes a length final once two of the four write replicas are fenced (I10), which tolerates one rolled-back disk. The brief promises more: a zone
+The first design makes a length final once two of the four write replicas are fenced (I10), which tolerates one rolled-back disk. The requirements ask for more: a zone
 and one disk may be lost, and a zone that returns from snapshots is a lost zone that does not know it. Its two replicas are a quorum. If the other two are
 only out of reach, the seal records a short length. Compaction then evacuates a sealed extent at once and deletes it, with the only copies of the
 acknowledged end. Repair did the same more slowly, by dropping the unreachable replicas after the grace period.

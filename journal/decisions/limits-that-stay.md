@@ -1,6 +1,6 @@
 # Four admitted limits that stay
 
-The project's own records listed them. Each was compared with the brief and the code.
+The project's own records listed them. Each was compared with the requirements and the code.
 
 | Limit | Decision | Reason |
 |---|---|---|

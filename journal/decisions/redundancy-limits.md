@@ -1,6 +1,6 @@
 # Admitted limits of redundancy and of reports
 
-**Found by** a review of the project's own records (a model). Each was run as a test and compared with the brief. None of the fixes below was built.
+**Found by** a review of the project's own records (a model). Each was run as a test and compared with the requirements. None of the fixes below was built.
 
 | Limit | Result | Why it stays |
 |---|---|---|

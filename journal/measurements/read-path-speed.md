@@ -131,7 +131,7 @@ rate within the latency limits.
 ## A third round: the kernel's part
 
 The profile is flat, yet every stage costs several times what its microbenchmark does: SigV4 takes 5 to 7 µs instead of 1. That
-points at cold caches and TLBs, which nine processes on shared virtual cores cause. So this round changed how the threads are
+points at cold caches and TLBs, which nine processes on shared virtual cores cause. So these attempts changed how the threads are
 placed and the memory is mapped. Commit `79e80a0` has every variant behind an `X_` variable, and `scripts/x.sh` to run them.
 
 Both tables have 24 server cores, 20,000 objects, 2,048 connections and steps of 3 s. A cell lists the alternating rounds in order.

@@ -1,18 +1,18 @@
 # A long record with every feature in use
 
-A model that wrote none of the server listed the promises of the brief and the manual, and extended `test/record`, which had no feature newer than release 0.3.
+A model that wrote none of the server listed the promises of the requirements and the manual, and extended `test/record`, which had no feature newer than release 0.3.
 [Guarantees](../../docs/guarantees.md#the-long-record) has the counts of the final run.
 
 ## The promises, and their checks
 
 | Source | Promise | Check |
 |---|---|---|
-| Brief | A GET, HEAD or LIST reflects every acknowledged write, and never an older version or a deleted object. Each key has one order | An exhaustive search for a linear order of each key's writes, reads, listing entries, 304s, 404s and 412s |
-| Brief | Hot manifests, and caches across a failover, serve nothing stale | The same search, on keys with overlapping readers. The metrics must show relayed reads and elections |
-| Brief | Returned bytes match the write. Corrupt replicas are never served, and are repaired | Every byte is compared. A second scrub at the end must find nothing |
-| Brief | An acknowledged write survives a zone plus a disk | Zones are wiped, rolled back and corrupted. At the end every key and version is read, and the read joins its history |
-| Brief | With a zone down, reads and writes continue | In a tolerated fault, no request to another node fails or takes 6 s |
-| Brief | Without a majority, requests fail | No request gets a definite answer, from 1 s after two zones have stopped |
+| Requirements | A GET, HEAD or LIST reflects every acknowledged write, and never an older version or a deleted object. Each key has one order | An exhaustive search for a linear order of each key's writes, reads, listing entries, 304s, 404s and 412s |
+| Requirements | Hot manifests, and caches across a failover, serve nothing stale | The same search, on keys with overlapping readers. The metrics must show relayed reads and elections |
+| Requirements | Returned bytes match the write. Corrupt replicas are never served, and are repaired | Every byte is compared. A second scrub at the end must find nothing |
+| Requirements | An acknowledged write survives a zone plus a disk | Zones are wiped, rolled back and corrupted. At the end every key and version is read, and the read joins its history |
+| Requirements | With a zone down, reads and writes continue | In a tolerated fault, no request to another node fails or takes 6 s |
+| Requirements | Without a majority, requests fail | No request gets a definite answer, from 1 s after two zones have stopped |
 | Guarantees | Five copies, or a full placement of fragments | The inspection of 5,000 objects at the end |
 | Guarantees | The cluster recovers unattended | After each fault, all nodes serve within 30 s and the voters return. The status ends healthy |
 | Guarantees, S3 API | A retried conditional write gets its first result | A sole writer repeats a PUT, copy, completion or DELETE through other nodes, also after an overwrite |
@@ -37,7 +37,7 @@ A model that wrote none of the server listed the promises of the brief and the m
 | Promise | Why | Checked by |
 |---|---|---|
 | Bytes are on four disks, and the entry on five voters, before the acknowledgment | A client sees only the consequence, and a killed process loses no unsynced write | The promise test with `-power-loss` |
-| The brief's rates and sizes, latency under repair, bounded invalidations, behaviour under overload | One machine, at about 2,000 requests a second | [Performance](../../docs/performance.md) |
+| The required rates and sizes, latency under repair, bounded invalidations, behaviour under overload | One machine, at about 2,000 requests a second | [Performance](../../docs/performance.md) |
 | Reboots, `tyto recover`, divergence, restores of all nodes, the snapshot window | They exceed the tolerated faults, or need an operator. The run sets `--snapshot-window 0` | The tests that [Guarantees](../../docs/guarantees.md) names |
 | Upgrades and downgrades | One binary | `test/cluster` |
 | `--coherence lease` and `validate` | The run uses the default | `-coherence mixed`, the simulation |
@@ -53,7 +53,7 @@ The record checks these only in part:
 
 ## Finds
 
-Each was repeated outside the record, did not occur without its trigger, and was fixed by the code's owner.
+Each was repeated outside the record, did not occur without its trigger, and was fixed.
 
 | Trigger | Result | Repeated | Cause |
 |---|---|---|---|

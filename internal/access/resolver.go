@@ -2,6 +2,7 @@ package access
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/failpoint"
@@ -11,6 +12,8 @@ import (
 const (
 	// renewalTimeout is how long a request waits for a renewal of the Lease. With its own deadline, it stays below 5 s.
 	renewalTimeout = 400 * time.Millisecond
+	// absenceTimeout replaces renewalTimeout while the Lease is being renewed. It covers several intervals between renewals.
+	absenceTimeout = 2 * time.Second
 	// floorTimeout is how long a request waits for the map of a revocation floor. It covers several heartbeats.
 	floorTimeout = 2 * time.Second
 )
@@ -70,6 +73,8 @@ func (r *Resolver) IssueSession(parent Principal, request SessionRequest) (*Sess
 	return r.Tokens.Issue(parent, request)
 }
 
+// resolveKey reports a key as unknown only after a renewal that was requested during the call, unless no key can have
+// the ID. The age of an earlier renewal proves nothing, because the clock may have been stopped while the key was created.
 func (r *Resolver) resolveKey(id string) (Principal, error) {
 	var timeout <-chan time.Time
 	for now := r.Lease.clock.Now(); ; {
@@ -78,13 +83,16 @@ func (r *Resolver) resolveKey(id string) (Principal, error) {
 		if err != nil {
 			return Principal{}, err
 		}
-		switch key, isFound := snapshot.FindAccessKey(id); {
-		case isFound && last.isWithin(LeaseDuration, now):
+		if key, isFound := snapshot.FindAccessKey(id); isFound && last.isWithin(LeaseDuration, now) {
 			return Principal{Key: key, Time: r.GetTime()}, nil
-		case last.isWithin(UnknownKeyLeaseDuration, now):
-			return Principal{}, ErrUnknownKey
 		}
-		if timeout == nil {
+		isRecent := last.isWithin(UnknownKeyLeaseDuration, now)
+		switch {
+		case last.requested > now, isRecent && (id == "" || slices.Contains(snapshot.RevokedAccessKeys, id)):
+			return Principal{}, ErrUnknownKey
+		case timeout == nil && isRecent:
+			timeout = time.After(absenceTimeout)
+		case timeout == nil:
 			timeout = time.After(renewalTimeout)
 		}
 		select {

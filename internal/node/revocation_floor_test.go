@@ -280,3 +280,19 @@ func TestNodeWhoseClockIsBehindRefusesExpiredCredentials(t *testing.T) {
 		require.Equal(t, http.StatusOK, cluster.getS3Status("g1", "old"))
 	})
 }
+
+func TestNodeWithAStoppedClockDoesNotReportANewKeyAsUnknown(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.addS3Node(cluster.newGatewayConfig("g1"))
+		require.Equal(t, http.StatusForbidden, cluster.getS3Status("g1", "unknown"))
+		cluster.getClock("g1").SetStopped(true)
+		cluster.network.Partition([]string{"g1"}, nineNodes)
+		cluster.createKey("new")
+		require.Equal(t, http.StatusServiceUnavailable, cluster.getS3Status("g1", "new"))
+		cluster.getClock("g1").SetStopped(false)
+		cluster.network.Heal()
+		time.Sleep(revocationBound)
+		require.Equal(t, http.StatusOK, cluster.getS3Status("g1", "new"))
+		require.Equal(t, http.StatusForbidden, cluster.getS3Status("g1", "unknown"))
+	})
+}

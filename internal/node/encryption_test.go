@@ -15,6 +15,7 @@ import (
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/object"
 )
 
@@ -130,24 +131,41 @@ func TestNoNodeWritesPlaintextOnceADefaultIsSet(t *testing.T) {
 	})
 }
 
-// The announcement does not wait for the whole key lease of a node that is cut off.
+// putUnderAMissedDefault writes through a gateway that was cut off while the default encryption was set, and counts the files
+// with the plaintext. The announcement does not wait for the whole key lease of such a node.
+func (c *testCluster) putUnderAMissedDefault(stopsClock bool) (fileCount int) {
+	const secret = "sEcReT-pLaInTeXt"
+	var gateway string
+	for _, name := range nineNodes[1:] {
+		if !slices.ContainsFunc(c.nodes[name].GetStore().Replicas(), func(replica *journal.Replica) bool { return replica.LeaderTerm() != 0 }) {
+			gateway = name
+		}
+	}
+	require.NoError(c.t, c.putContent(gateway, "key", "public"))
+	c.getClock(gateway).SetStopped(stopsClock)
+	c.isolate([]string{gateway})
+	require.NoError(c.t, c.getObjects("a1").SetDefaultEncryption(c.t.Context(), "bucket", true))
+	require.True(c.t, c.nodes[gateway].services.Load().keyLease.IsValid(), "the key lease has ended, so the test shows nothing")
+	c.getClock(gateway).SetStopped(false)
+	c.network.Heal()
+	c.waitUntil(func() error { return c.putContent(gateway, "key", secret) })
+	c.runFor(5 * time.Second)
+	return c.countFilesWith([]byte(secret))
+}
+
 func TestReturningNodeWritesNoPlaintextUnderAMissedDefault(t *testing.T) {
 	runWithMasterKey(t, func(t *testing.T, cluster *testCluster, _ string) {
-		const secret = "sEcReT-pLaInTeXt"
-		var gateway string
-		for _, name := range nineNodes[1:] {
-			if !slices.ContainsFunc(cluster.nodes[name].GetStore().Replicas(), func(replica *journal.Replica) bool { return replica.LeaderTerm() != 0 }) {
-				gateway = name
-			}
+		require.Zero(t, cluster.putUnderAMissedDefault(false), "files with plaintext")
+	})
+}
+
+func TestKnownIssueStoppedClockLeavesPlaintextUnderAMissedDefault(t *testing.T) {
+	runWithMasterKey(t, func(t *testing.T, cluster *testCluster, _ string) {
+		var violation error
+		if fileCount := cluster.putUnderAMissedDefault(true); fileCount > 0 {
+			violation = fmt.Errorf("%d files have the plaintext", fileCount)
 		}
-		require.NoError(t, cluster.putContent(gateway, "key", "public"))
-		cluster.isolate([]string{gateway})
-		require.NoError(t, cluster.getObjects("a1").SetDefaultEncryption(t.Context(), "bucket", true))
-		require.True(t, cluster.nodes[gateway].services.Load().keyLease.IsValid(), "the key lease has ended, so the test shows nothing")
-		cluster.network.Heal()
-		cluster.waitUntil(func() error { return cluster.putContent(gateway, "key", secret) })
-		cluster.runFor(5 * time.Second)
-		require.Zero(t, cluster.countFilesWith([]byte(secret)), "files with plaintext")
+		knownissue.AllowFailure(t, violation) // A heartbeat can come first.
 	})
 }
 

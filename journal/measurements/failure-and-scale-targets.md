@@ -2,7 +2,7 @@
 
 | target | result |
 |---|---|
-| F1: at 70% of the peak, no key waits over 0.5 s after a kill or 1 s otherwise, and a planned change delays no request by over 150 ms | **Met on 36 nodes at 47 to 63% of the peak; not shown at 70%. Missed on 120 machines** |
+| F1: at 70% of the peak, no key waits over 0.5 s after a kill or 1 s otherwise, and a planned change delays no request by over 150 ms | **Met on 36 nodes at 47 to 63% of the peak; not shown at 70%.** On 120 machines at 41%, one kill missed it and a later one met it |
 | F2: a new bucket on 36 nodes serves 80% of its peak within 10 s | **Met** in five undisturbed runs; 12 s in a disturbed one |
 | F3: 7,400 shards cost an idle node at most 0.05 core, and a zone's loss and return cause no error | **Met**, in virtual time |
 | M1: 120 machines serve 250,000 requests/s within the limits, and 445,000 without a backlog | **Missed** |
@@ -38,7 +38,7 @@ connection causes a probe at once, which skips unreachable voters. The changes w
 | 3 to 6 ms | 44 | 83, 96 | 75, 84 | 125, 158 | 125, 130 |
 
 **The limit on 120 machines:** [after a zone's kill](where-the-time-goes.md#a-zone-is-killed), 29 of 72 keys had a gap over 500 ms, and the longest was 951. A gap includes the probes' period of 100 ms, and the GET p99 was 179 to 578 ms before the kill.
-With 7 to 14 ms each way and no queues, a kill took 243 ms in virtual time. So I attribute the miss to the overload of those machines, whose round trips a failover needs several times in series. The changes above do not remove it.
+With 7 to 14 ms each way and no queues, a kill took 243 ms in virtual time. So I attribute the miss to the overload of those machines, whose round trips a failover needs several times in series. [A later kill](where-the-time-goes.md#a-zone-is-killed-and-rebuilt), with the changes above and at one instant, had no gap over 422 ms among 36 keys.
 
 ## F2
 
@@ -52,7 +52,7 @@ Two defects could delay it:
 | No voter moved while any of the nine lagged by 100 to 200 ms. The parts of a split share their voters, so one slow or overloaded machine held them all | 18 processes, with a voter of the bucket's shard on a disk that takes 150 ms (`scripts/lag.sh`): **0 moves** in 12 s in both runs, and 24 and 17 afterwards | A hot shard's voters may lag while their nodes are up |
 | A new controller took every node for just started, and moved nothing for 6 s. Balancing itself can move the root shard's leader | In one of six runs with a core for each of 24 nodes, moves paused for 6 s after a split. That run's controller was not recorded, so the cause is an inference from the code | While any shard is hot, the nodes that stayed up count as stable |
 
-**Whether they explain the 32 s is not shown.** Those 24 nodes, every sixth of them slowed by busy loops, served 13,000 to 17,000 PUTs in the first second and 17,000 to 19,000 in the last, with and without the first change, so they could not show a gain.
+**They do not explain the 32 s:** with both changes the load took 25 to 34 s, and 27 to 29 s with release 0.3. Those 24 nodes, every sixth of them slowed by busy loops, served 13,000 to 17,000 PUTs in the first second and 17,000 to 19,000 in the last, with and without the first change, so they could not show a gain.
 And the steady PUT peak of 120 machines was never measured: at the 27 packets per PUT of 40,000/s, their 30,000 packets a second allow about 130,000/s, or 23 s.
 
 The second change first applied to idle clusters too. Their leaders then moved earlier after a restart of all nodes, a new leader repeated the record check, and tests that expect only one failed. It gains nothing there.
@@ -64,7 +64,7 @@ Those runs were not repeated.
 
 ## M1
 
-**The limit** ([one run](where-the-time-goes.md#after-the-second-changes) of `b4db6f4`): no rate was within the limits. The GET p99 was 79 ms at 30,000/s against 43, and the peak 286,600/s. A tenth of the servers had lost 1.7 or more of their four cores to their hosts,
+**The limit** ([three runs](where-the-time-goes.md#the-final-code-beside-release-03) of `a4bd7454`): no rate was within the limits. The GET p99 was 65 ms at 30,000/s against 43, and the peak 290,100/s, 1.42 times release 0.3. A tenth of the servers had lost 1.5 or more of their four cores to their hosts,
 and each GET needs a call and a round on machines where a packet costs 51 µs.
 
 | attempt | result |

@@ -178,3 +178,59 @@ The last questions for 120 machines, written before the run:
 2. What do clients see while the copies of a lost zone are rebuilt? The zone kill above ended before any rebuilding. On one machine, repair and clients share one disk and no link.
 
 Both are about the customer's 120 servers, and lookups stop sharing messages only at that size, so no smaller cluster answers them.
+
+### Results
+
+`a4bd7454` and `5292a6e` alternated on the same 156 machines, three runs each, each on a new cluster with 3 million objects. Steps took 16 s after a warm-up of 6 s, and the shards of the new build had settled in none.
+The hosts stole a mean of 0.50 to 0.79 cores from a server, alike for both builds. No step had an error or a wrong answer, and **none was within the limits**. Cells list the runs in order.
+
+| Part of the job | Limit | `a4bd7454` | `5292a6e` | `a4bd7454`: servers' time in Tyto, other kernel work, stolen, idle | Disks busy |
+|---|---|---|---|---|---|
+| Write 3 million objects: all clients finished after, s | 6 | 34; 27; 25 (half: 30; 24; 22) | 28; 29; 27 | Not recorded | |
+| 30,000/s: GET p99, ms | 5 | 76; 55; 65 | 77; 150; 90 | 12%, 15%, 17%, 57% | 20% |
+| PUT p99 | 12 | 105; 79; 97 | 105; 146; 133 | | |
+| 120,000/s: GET p99 | 5 | 159; 103; 114 | 202; 249; 226 | 20%, 25%, 17%, 39% | 45% |
+| PUT p99 | 12 | 262; 160; 169 | 277; 277; 340 | | |
+| Closed loop, requests/s | 900,000 | 263,100; **290,100**; 294,900 | 197,700; **203,700**; 216,900 | 28%, 30%, 15%, 27% | 57% |
+| There: CPU for a request, µs | 55 | 500; 457; 439 | 572; 550; 540 | | |
+| There: packets for a request; the busiest server over the mean | 7.5; 1 | 10.7 to 11.1; 1.3 to 1.7 | 11.2 to 11.6; 2.1 to 2.8 | | |
+| There: GET p99; PUT p99 | | 149 to 172; 258 to 344 | 225 to 285; 281 to 328 | | |
+| `hot-key`, 105,000/s for 12 s: GET p99 | 5 | 86; 78; 119 | 194; 203; 192 | 11%, 15%, 16%, 57% | 29% |
+| PUT p99 | 12 | 94; 97; **514** | 205; 201; 216 | | |
+| Read back 3.7 million keys: all clients finished after, s | 6 | 21; 19; 19 (half: 16; 14; 15) | 23; 24; 21 | Not recorded | |
+
+| Stage in the gateway, in the second run: typical, slowest 1%, in ms | 30,000/s | 120,000/s | Closed loop | `hot-key` |
+|---|---|---|---|---|
+| **GET** | 8.1, 94 | 12, 70 | 33, 165 | 20, 44 |
+| Waiting for the lookup | 6.6, 72 | 10, 61 | 30, 133 | 19, 41 |
+| Waiting for the bytes | 1.2, 22 | 1.0, 7.6 | 2.6, 23 | 0, 0.5 |
+| **PUT** | 21, 98 | 38, 121 | 100, 325 | 25, 74 |
+| Waiting for a leader that appends and commits | 19, 15 | 16, 93 | 3.1, 9.7 | |
+| Waiting for the append; for the commit | 0.9, 48; 0.9, 31 | 11, 5.5; 10, 18 | 55, 220; 40, 88 | 11, 52; 14, 21 |
+
+- **The peak is 1.42 times the release's, and 65% of the customer's 445,000/s.** At 120,000/s the GET p99 is half the release's. At 30,000/s the ranges almost touch.
+- **The gain is from level load, not from fewer packets.** Packets for each request fell by only 4% at the peak, and rose by 7% at 120,000/s. The busiest server went from 2.2 times the mean to 1.5.
+- **The last ones are still the machines without CPU.** At 30,000/s the median gateway had a GET p99 of 31 ms, within the limit. The slowest had 229 ms, had lost 2.5 of its 4 cores, and led no shard.
+- **The first load did not gain,** although [two defects in spreading](failure-and-scale-targets.md#f2) were fixed.
+- The PUT p99 of 514 ms in one run of `hot-key` is unexplained.
+
+**What stands in the way** is unchanged: 0.89 lookups for each request, each with a call and a share of a round, on a network that costs more CPU than Tyto does. A balancer that hashes the path
+removes the call, and a lease removes both. The first is the operator's choice, and the second needs clocks or [costs availability](../decisions/views.md).
+
+### A zone is killed and rebuilt
+
+One run of `a4bd7454` with `--repair-grace-period 2s`, so that rebuilding began after about 19 s in place of 2 h. The cluster held 576 objects of 64 MiB and 1.5 million small ones. After 20 s of a step of 90 s at
+120,000 requests/s, which is 41% of the peak, 40 servers got SIGKILL at one barrier (`--kill-zone-after 35`). Cells are the median of the seconds, with the lowest and highest.
+
+| | Before | The second of the kill | Until rebuilding began | While rebuilding, 50 s |
+|---|---|---|---|---|
+| Requests/s | 119,900 | 104,500 | 120,000 | 119,900 (117,700 to 123,100) |
+| GET p99, ms | 161 (110 to 219) | 618 | 253 (211 to 451) | 303 (209 to 1,036) |
+| PUT p99, ms | 271 (190 to 565) | 856 | 508 (358 to 680) | 499 (348 to 1,810) |
+| Errors | 0 | 10,917 lost connections, all to killed servers | 0 | 0 |
+| Background traffic of the cluster, MB/s | | | 110 to 210 | 210 to 690 |
+
+There was no wrong answer, and all 2,522,062 keys were read back without the zone. The longest gap of the 36 probe keys was 422 ms, and the median 337. The earlier kill, which took 2 s and had 72 probes, gave 951 ms.
+
+Losing a third of the machines cost more latency than rebuilding did: the p99 ended at 1.9 times its earlier value, against a target of 1.5. **Repair was slow.** Each survivor received 3 to 9 MB/s under the load, and 30 MB/s
+once the clients had stopped, when the rate was still rising. The run ended before the rebuilding did. At the loaded rate, 30 TB would take about a day.

@@ -389,6 +389,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [The status did not show an unfinished upgrade](bugs/status-hides-unfinished-upgrade.md)
 - [Status omitted a failed journal disk](bugs/status-omits-failed-journal-disk.md)
 - [A node with a stopped clock accepts a revoked key (open)](bugs/stopped-clock-keeps-revoked-key.md)
+- [A node with a stopped clock reported a new key as unknown](bugs/stopped-clock-reports-new-key-unknown.md)
 - [Four stores that return to their markers hide a write](bugs/stores-restored-with-their-markers.md)
 - [A superseded rebuild served again while the winner was down](bugs/superseded-rebuild-resumes.md)
 - [DeleteObjects with a reference to a surrogate deleted another key](bugs/surrogate-reference-deletes-other-key.md)

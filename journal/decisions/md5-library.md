@@ -22,7 +22,7 @@ The library copies every byte into buffers of 32 KiB and passes each through cha
 
 ## In a cluster
 
-The variants are switches of `050e1999`, on the branch `try/crypto-variants`. Nine nodes with disks in memory had 24 AMD EPYC cores, and took PUTs of 8 MiB on 144 connections for 1.5 s. There are only two runs of each, and they alternated.
+The variants are switches of `050e1999`. Nine nodes with disks in memory had 24 AMD EPYC cores, and took PUTs of 8 MiB on 144 connections for 1.5 s. There are only two runs of each, and they alternated.
 
 | | MB/s | server CPU for each PUT, ms |
 |---|---|---|

@@ -209,13 +209,13 @@ The hosts stole a mean of 0.50 to 0.79 cores from a server, alike for both build
 | Waiting for the append; for the commit | 0.9, 48; 0.9, 31 | 11, 5.5; 10, 18 | 55, 220; 40, 88 | 11, 52; 14, 21 |
 
 - **The peak is 1.42 times the release's, and 65% of the customer's 445,000/s.** At 120,000/s the GET p99 is half the release's. At 30,000/s the ranges almost touch.
-- **The gain is from level load, not from fewer packets.** Packets for each request fell by only 4% at the peak, and rose by 7% at 120,000/s. The busiest server went from 2.2 times the mean to 1.5.
+- **The gain is not from fewer packets;** I attribute it to the level load. Packets for each request fell by only 4% at the peak, and rose by 7% at 120,000/s. The busiest server went from 2.2 times the mean to 1.5.
 - **The last ones are still the machines without CPU.** At 30,000/s the median gateway had a GET p99 of 31 ms, within the limit. The slowest had 229 ms, had lost 2.5 of its 4 cores, and led no shard.
 - **The first load did not gain,** although [two defects in spreading](failure-and-scale-targets.md#f2) were fixed.
 - The PUT p99 of 514 ms in one run of `hot-key` is unexplained.
 
-**What stands in the way** is unchanged: 0.89 lookups for each request, each with a call and a share of a round, on a network that costs more CPU than Tyto does. A balancer that hashes the path
-removes the call, and a lease removes both. The first is the operator's choice, and the second needs clocks or [costs availability](../decisions/views.md).
+**What stands in the way** is unchanged: 0.89 lookups for each request, each with a call and a share of a round, on a network that costs more CPU than Tyto does. Only a lease removes them,
+and it needs clocks or [costs availability](../decisions/views.md).
 
 ### A zone is killed and rebuilt
 

@@ -61,6 +61,7 @@ Each was repeated outside the record, did not occur without its trigger, and was
 | A node resumes from a pause during a GET of a deleted key | The 404 lacked `x-amz-delete-marker`, once in 21,048 requests | In a unit test that empties the bucket cache: 100 of 200 | An emptied cache counted as "no versioning" |
 | A gateway is paused while PutBucketEncryption runs, and resumes within 4.5 s | It wrote a later PUT's plaintext to five or more files, and then wrote it again encrypted | On nine processes | The call waited for a lease of 1 s, and the gateway relied on one of 4.5 s. With a stopped clock it remains possible, which is now a limit |
 | One disk stalls within 30 s of a short outage | Three GETs of encoded objects got 503 | On nine processes: 6 of 12, and none after the fix | The unfinished hedges of the outage held both slots, and a read without a slot waited for the stalled disk |
+| A key is created while a node is paused with a stopped clock | That node gave 403 for the key, and 400 for a policy that named it | On nine processes: 2 of 2, and none after the fix | It judged the age of its keys by the stopped clock |
 
 The third began as a false alarm. A paused node encrypted a PUT after the default had been removed, which the manual does not forbid, so that direction is no longer probed.
 The same stale cache in the other direction was the fault.
@@ -85,11 +86,26 @@ then cannot confirm two copies of moved frames and keeps their old files, as the
 
 ## Trials
 
-All had 18 nodes and two gateways, on 8 to 12 cores that other programs shared. The machine's load was 40 to 190 on 32 cores.
+All had 18 nodes and two gateways. The first five ran on 8 to 12 cores that other programs shared. The machine's load was 40 to 190 on 32 cores.
 
 | Build | Load | Faults | Violations |
 |---|---|---|---|
 | `c1215da` | 2 min | 10 | The quota |
 | `8ac67a9` | 14 min | 75 | The quota, four times, and the marker. One recovery took over 30 s while another program exhausted the memory |
-| `f6d15b6` | 14 min | 70 | 637 failed requests and a recovery of 33 s, after a node returned. The median request already took 0.25 s before that, so starved cores are the likely cause. The checker's own timer did not stall |
+| `f6d15b6` | 14 min | 70 | 637 failed requests and a recovery of 33 s, after a node returned. The median request already took 0.25 s before that, and 119 merges followed. The checker's own timer did not stall |
 | `df41ef7` | 11 min | 70 | The stalled disk. The first scrub could not verify two files, because a merge blocked a shard for 5 s while a test suite ran on the same cores; the second scrub passed |
+| `ee6916c` | 10 min | 66 | Failed requests for about 30 s after a zone returned from 75 s away. About 200 postponed merges ran in 40 s, and the nodes saturated their eight cores |
+| `a4bd745`, on 14 cores of its own | 14 min | 90 | The new key. The run was stopped for that fix, so its histories and its availability were not checked |
+
+I first blamed other programs for the failures on `f6d15b6`. In the fifth trial the cluster itself used all of its cores, so three trials point to merges, which do not yield to clients.
+That was not fixed or repeated in isolation; the manual states it as a limit.
+
+## Changes to the earlier record
+
+| Change | Reason |
+|---|---|
+| `--shard-split-load` 300, not 150 | The flag now counts validated reads too, and a shard splits into up to eight. At 150 the map changed so often that the status was seldom healthy, which the checker needs before it damages another zone. Replicas still applied 9,717 splits in 11 minutes, against 10,002 in 14 at 150 |
+| Kinds of fault are shuffled, not drawn independently | So that each occurs |
+| Silently damaged nodes are scrubbed in the background | Under load, the scrub of a zone outlasted its 30 s, so all damage stayed in one zone |
+| A read that may need fragments may fail while more than a zone and a node are down or damaged | Encoded data does not survive that. Five copies did |
+| A drain delay of 2 s, which a stop may take in addition to its 20 s | Draining was off |

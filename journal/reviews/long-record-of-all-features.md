@@ -109,3 +109,16 @@ That was not fixed or repeated in isolation; the manual states it as a limit.
 | Silently damaged nodes are scrubbed in the background | Under load, the scrub of a zone outlasted its 30 s, so all damage stayed in one zone |
 | A read that may need fragments may fail while more than a zone and a node are down or damaged | Encoded data does not survive that. Five copies did |
 | A drain delay of 2 s, which a stop may take in addition to its 20 s | Draining was off |
+
+## The final run
+
+It ran once, on `575b48c9`, and was not repeated. Of 40 promises, 39 held. The run failed, because 225 requests to healthy nodes got 503 after 4.5 s.
+
+| Requests | Circumstances |
+|---|---|
+| 210 | A node was killed for a second while 228 shards merged to 59. The cluster used all 14 cores. The merges began 8 s after a zone had returned |
+| 15 | Seven other episodes and one interval without a fault. In five of the episodes the number of shards also fell by about half. Up to three reads timed out early in long outages of a zone. No cause was established |
+
+Pacing the merges is the next thing to try, and then the same command.
+
+After all buckets were deleted, 333 MiB of extents remained. The checker excused nearly all of it, because their seals may have missed a disk that was later wiped, so the run is weak evidence that those bytes are ever freed.

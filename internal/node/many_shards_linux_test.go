@@ -18,6 +18,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent/store"
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -184,5 +185,38 @@ func TestManyShardsOutlastTheLossAndReturnOfAZone(t *testing.T) {
 		}
 		cluster.waitUntilHealthy()
 		t.Log("time from the zone's return until the cluster is healthy:", time.Since(start))
+	})
+}
+
+// Each merge is an entry on nine voters and a change of every node's map, and nothing limits their rate.
+func TestKnownIssueIdleShardsMergeAllAtOnce(t *testing.T) {
+	const shardCount, maxMergesPerSecond = 48, 4
+	t.Parallel()
+	runWithNetwork(t, func(t *testing.T, cluster *testCluster) {
+		for _, name := range nineNodes {
+			config := cluster.newConfig(name)
+			config.ShardResizing.MergeDelay = 20 * time.Second
+			cluster.startNode(config)
+		}
+		for _, running := range cluster.nodes {
+			cluster.waitUntil(running.CheckReady)
+		}
+		bucket, err := cluster.nodes["a1"].services.Load().metadataClient.CreateBucket(t.Context(), "bucket")
+		require.NoError(t, err)
+		for cluster.halveShards(bucket.Id, shardCount) {
+			time.Sleep(time.Second)
+		}
+		countShards := func() int { return len(cluster.getView("a1").Snapshot().Shards) }
+		highestRate := 0
+		for range 30 {
+			earlierCount := countShards()
+			time.Sleep(time.Second)
+			highestRate = max(highestRate, earlierCount-countShards())
+		}
+		var violation error
+		if highestRate > maxMergesPerSecond {
+			violation = fmt.Errorf("%d shards merged in one second", highestRate)
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }

@@ -51,6 +51,8 @@ With changes 1, 2 and 4 (`050e1999`, which is `f6d15b6f` with switches), in step
 | 4 | 133,161, 167, 3 | 139,801, 160, 1 | 133,658, 168, 0 |
 | Geometric mean over plain | | 0.99 without round 1, and 0.94 with it | 0.94 |
 
+With the cache of plaintext (`a4bd7454`), [five rounds](../measurements/one-machine-final.md#temporary-credentials-and-encryption) gave 0.96 for sessions and 0.95 for encryption.
+
 ## Large objects and SSE-C
 
 These had never been timed. The machine was the same, with `--cache-size 256MiB`, steps of 1.5 to 2 s and two runs of each, in both orders. Figures are MB/s of `050e1999` unless marked.

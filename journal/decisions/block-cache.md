@@ -24,7 +24,7 @@ operation in eleven wrote a new version. Reads were Zipf 0.99, and a tenth of th
 ## The second comparison
 
 This trace is one gateway's view of `mixed`, with blocks of 10 KB: 8 writes and 14 reads of a block that is never read again, for 66 Zipf reads of files. A cell is the
-share of those 66 that miss, over the last two thirds of about a million operations. In the last three columns all files are replaced periodically. Commit `6b0221d` has the program.
+share of those 66 that miss, over the last two thirds of about a million operations. In the last three columns all files are replaced periodically. Commit `eaa3f8e` has the program.
 
 | policy | 192 MiB, 200,000 files | 768 MiB, 100,000 | 768 MiB, 10,000; replaced every 33,000 operations | 192 MiB, 200,000; every 150,000 | 192 MiB, 20,000; every 100,000 | ns for each operation |
 |---|---|---|---|---|---|---|

@@ -15,7 +15,7 @@ Where the default read path stands against targets R1 to R4, what limits it, and
 ## Method
 
 Virtual machines with 32 AMD EPYC vCPUs and no other program; the setups are those of [the manual](../../docs/performance.md#one-machine). The build is `c1215da` with [the new caches](../decisions/block-cache.md).
-Commit `662ad0b` has the scripts of the profiles, and `e793371` and `160940f` the switches and their scripts. The generator sets a switch in all nodes before each step, and the variants take turns in one cluster unless stated.
+Commit `f4b946f` has the scripts of the profiles, and `52ecb5b` and `725b68f` the switches and their scripts. The generator sets a switch in all nodes before each step, and the variants take turns in one cluster unless stated.
 Stages come from `scripts/tracestages` on three gateways, or from counters of the waits over 6 ms. The host withheld at most 11 CPU seconds of a run, unless it is called disturbed. No run had an error or a wrong answer.
 
 ## Profiles

@@ -58,6 +58,9 @@ func scaleMemoryBudget(limit, cacheBytes int64, scale float64) MemoryBudget {
 		budget.Shares[share] = row.fullMebibytes * int64(max(scale, minBufferScale)*(1<<20))
 	}
 	budget.Shares[ShareSlowReads] = limit / slowReadsDivisor
+	if XPWindow > 0 {
+		budget.Shares[ShareLargeWrites] = int64(XPWindow * XPSegmentSize)
+	}
 	return budget
 }
 

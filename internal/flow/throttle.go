@@ -192,7 +192,7 @@ func (t *Throttle) getProbePhase(offset time.Duration) time.Duration {
 
 // Observe records a foreground operation that has just ended.
 func (t *Throttle) Observe(signal LatencySignal, latency time.Duration) {
-	if t == nil {
+	if t == nil || XPLinkOnly && signal == SignalDiskWrite {
 		return
 	}
 	mean := &t.signals[signal].loaded

@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tyto-store/tyto/internal/flow"
 )
 
 const (
@@ -63,6 +65,9 @@ func (m *metrics) observe(c *call, duration time.Duration) {
 		slot.Store(cached)
 	}
 	cached.requests.Inc()
+	if c.operation.name == "GetObject" && c.sentBytes <= 256<<10 {
+		flow.XPObserveSmallRead(duration)
+	}
 	if max(c.payloadSize, c.sentBytes) > maxSmallBodySize {
 		m.transfers.WithLabelValues(c.operation.name).Observe(duration.Seconds())
 	} else {

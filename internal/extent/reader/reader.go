@@ -152,6 +152,11 @@ func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (_ fetchRes
 				r.congestion.recordFetch(startedAt)
 			}
 		}(time.Now())
+		flow.XPPaceLarge(ctx, blocks.getStoredSize())
+		if flow.XPWindow > 0 {
+			flow.XPFetchSlots <- struct{}{}
+			defer func() { <-flow.XPFetchSlots }()
+		}
 	}
 	r.fetches.Inc()
 	r.fetchedBytes.Add(float64(cmp.Or(blocks.sliceLength, blocks.getStoredSize())))

@@ -65,7 +65,7 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *exten
 	local := &extent.ScanSource{GetWindowSize: func() int { return localWindowSize }}
 	local.Read = func(ctx context.Context, offset uint64, length int) (data []byte, err error) {
 		if offset < localLength {
-			err = s.readBackground(ctx, target, id, int64(offset), length, func(read []byte, hasUnreadableSector bool) {
+			err = s.readBackground(ctx, false, target, id, int64(offset), length, func(read []byte, hasUnreadableSector bool) {
 				data, local.HasUnreadableSector = bytes.Clone(read), local.HasUnreadableSector || hasUnreadableSector
 			})
 		}

@@ -164,6 +164,10 @@ func (u *upload) beginSegment(hasOneBlock bool) error {
 		capacity = extent.CountBlocks(int(min(int64(capacity), remaining))) * extent.BlockSize
 	}
 	u.mutex.Unlock()
+	if flow.XPSegmentSize > 0 {
+		capacity = min(capacity, flow.XPSegmentSize)
+	}
+	flow.XPPaceLarge(u.ctx, 5*capacity)
 	reservedBytes := capacity
 	if u.sealer != nil {
 		reservedBytes *= 2

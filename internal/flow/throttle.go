@@ -29,6 +29,7 @@ type Direction int
 const (
 	DirectionOut Direction = iota // From the node's disks, or to other nodes.
 	DirectionIn                   // From other nodes.
+	DirectionLocal
 	directionCount
 )
 
@@ -254,7 +255,7 @@ func (t *Throttle) adjustLocked(now time.Time) {
 	}
 	elapsedSeconds := now.Sub(t.adjustedAt).Seconds()
 	UpdateMean(&t.writeRate, float64(t.clientBytes.Swap(0))/elapsedSeconds, max(writeRateWindow.Seconds()/elapsedSeconds, 1))
-	usedRate := float64(max(t.usedBytes[DirectionOut], t.usedBytes[DirectionIn])) / elapsedSeconds
+	usedRate := float64(max(t.usedBytes[DirectionOut], t.usedBytes[DirectionIn], t.usedBytes[DirectionLocal])) / elapsedSeconds
 	hasForeground := now.Sub(t.foregroundAt) < probePeriod
 	if hasForeground {
 		// A rate that was reached without foreground load can be far above what the link carries.

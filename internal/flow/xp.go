@@ -22,6 +22,7 @@ var (
 	XPWindow      = int(getSetting("XP_WINDOW"))
 	XPSegmentSize = int(getSetting("XP_SEGMENT")) << 10
 	XPLinkOnly    = getSetting("XP_LINK_ONLY") > 0
+	XPLocal       = getSetting("XP_LOCAL") > 0
 	XPFetchSlots  = make(chan struct{}, XPWindow)
 )
 

@@ -442,8 +442,11 @@ func (s *Store) readFile(source *volume, request *extent.ReadRequest, consume fu
 func (s *Store) readBackground(ctx context.Context, isRemote bool, source *volume, id extent.ID, offset int64, length int, consume func(data []byte, hasUnreadableSector bool)) error {
 	ctx, cancel := context.WithTimeout(ctx, extent.BackgroundReadTimeout)
 	defer cancel()
-	if isRemote || !flow.XPLinkOnly {
-		if err := s.config.Throttle.Wait(ctx, flow.DirectionOut, length); err != nil {
+	if direction := flow.DirectionOut; isRemote || !flow.XPLinkOnly || flow.XPLocal {
+		if !isRemote && flow.XPLocal {
+			direction = flow.DirectionLocal
+		}
+		if err := s.config.Throttle.Wait(ctx, direction, length); err != nil {
 			return err
 		}
 	}

@@ -13,11 +13,11 @@ else
     index=$((index+1))
   done <<'END'
 A=1|
-XP_LINK_ONLY=1|
+XP_LOCAL=1|
 PRIORITY=all|--unthrottled-repair
 LINK_MBIT=0 DISK_MB=20|
 LINK_MBIT=0 DISK_MB=20 XP_LINK_ONLY=1|
-LINK_MBIT=0 DISK_MB=20|--unthrottled-repair
+LINK_MBIT=0 DISK_MB=20 XP_LOCAL=1|
 END
   wait; cat /tmp/repair?
 fi

@@ -3,6 +3,9 @@ package object
 import (
 	"context"
 	"fmt"
+	"github.com/tyto-store/tyto/internal/blockcache"
+	"os"
+	"strconv"
 	"sync"
 
 	"github.com/tyto-store/tyto/internal/encryption"
@@ -11,7 +14,11 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
-var plaintextPool = sync.Pool{New: func() any { return new([extent.BlockSize]byte) }}
+var plaintextPool = sync.Pool{New: func() any { return new([4 * extent.BlockSize]byte) }}
+
+var decryptedSize = map[string]int{"": 1, "2": 2, "4": 4}[os.Getenv("TRY_DECRYPTED_BLOCKS")] * extent.BlockSize
+var minPlaintextUses, _ = strconv.Atoi(os.Getenv("TRY_PLAINTEXT_USES"))
+var plaintextCache = blockcache.New(96 << 20)
 
 // partStream reads the plaintext of one part up to the object offset end. The zero value is no stream.
 type partStream struct {
@@ -23,7 +30,7 @@ type partStream struct {
 	offset, length int64
 	// sealed has the fetched chunks from the one that holds offset on.
 	sealed []byte
-	buffer *[extent.BlockSize]byte
+	buffer *[4 * extent.BlockSize]byte
 }
 
 // openPartStream takes offsets in the object. secret is that of the part's version.
@@ -48,9 +55,9 @@ func (p *partStream) Next() (_ []byte, err error) {
 		}
 	}
 	if p.buffer == nil {
-		p.buffer = plaintextPool.Get().(*[extent.BlockSize]byte)
+		p.buffer = plaintextPool.Get().(*[4 * extent.BlockSize]byte)
 	}
-	sealedLength := min(len(p.sealed), len(p.buffer))
+	sealedLength := min(len(p.sealed), decryptedSize)
 	plaintext, err := decryptRange(p.cipher, p.buffer[:0], p.sealed[:sealedLength], p.offset, p.length)
 	p.sealed, p.offset, p.length = p.sealed[sealedLength:], p.offset+int64(len(plaintext)), p.length-int64(len(plaintext))
 	return plaintext, err

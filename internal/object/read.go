@@ -59,6 +59,24 @@ func (input *GetInput) predictRange() coherence.Range {
 // readPlaintextBlock sets output.Data to the selected range, whose stored bytes are inside one block of the record's only part.
 func (s *Service) readPlaintextBlock(ctx context.Context, secret *encryption.Secret, output *GetOutput) error {
 	part := output.record.Parts[0]
+	if minPlaintextUses > 0 && output.Encryption == EncryptionMasterKey && part.Size <= 16*encryption.ChunkSize {
+		writeID := extent.WriteID(part.WriteId)
+		plaintext, isCached := plaintextCache.Get(writeID, 0)
+		if !isCached && plaintextCache.CountShortMiss(writeID, 0) >= minPlaintextUses {
+			sealed, err := s.readBlock(ctx, output.record, 0, encryption.GetStoredSize(int64(part.Size)))
+			if err != nil {
+				return err
+			}
+			if plaintext, err = decryptRange(secret.NewOpener(part.WriteId), make([]byte, 0, part.Size), sealed, 0, int64(part.Size)); err != nil {
+				return toStorageFailure(err)
+			}
+			plaintextCache.Put(writeID, 0, plaintext)
+		}
+		if plaintext != nil {
+			output.Data = plaintext[output.Offset:][:output.Length]
+			return nil
+		}
+	}
 	storedOffset, storedLength := part.GetStoredRange(output.Offset, output.Length)
 	data, err := s.readBlock(ctx, output.record, storedOffset, storedLength)
 	if err != nil || secret == nil {
@@ -66,7 +84,7 @@ func (s *Service) readPlaintextBlock(ctx context.Context, secret *encryption.Sec
 		return err
 	}
 	// The buffer is taken after every wait, so the same one serves the next request while it is in the CPU's cache.
-	output.plaintextBuffer = plaintextPool.Get().(*[extent.BlockSize]byte)
+	output.plaintextBuffer = plaintextPool.Get().(*[4 * extent.BlockSize]byte)
 	if output.Data, err = decryptRange(secret.NewOpener(part.WriteId), output.plaintextBuffer[:0], data, output.Offset, output.Length); err != nil {
 		return toStorageFailure(err)
 	}

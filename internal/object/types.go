@@ -117,7 +117,7 @@ type GetOutput struct {
 	// record is the version that was read. It must not be modified.
 	record *metadata.Object
 	// plaintextBuffer is the memory of Data if that was decrypted.
-	plaintextBuffer *[extent.BlockSize]byte
+	plaintextBuffer *[4 * extent.BlockSize]byte
 }
 
 // Body streams the verified bytes of one version. After an error, the caller must abort the response.

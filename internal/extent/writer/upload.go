@@ -2,15 +2,18 @@ package writer
 
 import (
 	"context"
+	cryptomd5 "crypto/md5"
 	"fmt"
+	md5simd "github.com/minio/md5-simd"
+	"hash"
 	"io"
+	"os"
 	"sync"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/flow"
-	"github.com/tyto-store/tyto/internal/md5lanes"
 )
 
 const (
@@ -23,6 +26,23 @@ const (
 	// With minLaneUploads in progress, a segment waits for others to be hashed with, at most until its append has ended.
 	minLaneUploads = 6
 )
+
+var md5Variant, simdServer = os.Getenv("TRY_MD5"), sync.OnceValue(md5simd.NewServer)
+
+type hasher interface {
+	WriteChunks(chunks [][]byte, due <-chan struct{})
+	Sum() []byte
+}
+
+type plainHasher struct{ hash hash.Hash }
+
+func (p plainHasher) Sum() []byte { return p.hash.Sum(nil) }
+
+func (p plainHasher) WriteChunks(chunks [][]byte, _ <-chan struct{}) {
+	for _, chunk := range chunks {
+		p.hash.Write(chunk)
+	}
+}
 
 var blockPool = sync.Pool{New: func() any { return new([extent.BlockSize]byte) }}
 
@@ -37,7 +57,15 @@ func (w *Writer) Write(ctx context.Context, owner extent.Owner, size int64, body
 func (w *Writer) WriteHashed(ctx context.Context, owner extent.Owner, size int64, body io.Reader, sealer *encryption.Cipher) (_ *Written, md5 []byte, _ error) {
 	w.hashedUploadCount.Add(1)
 	defer w.hashedUploadCount.Add(-1)
-	digest := w.digests.NewDigest()
+	var digest hasher = w.digests.NewDigest()
+	switch md5Variant {
+	case "scalar":
+		digest = plainHasher{cryptomd5.New()}
+	case "simd":
+		simd := simdServer().NewHash()
+		defer simd.Close()
+		digest = plainHasher{simd}
+	}
 	if sealer != nil && size > 0 {
 		size = encryption.GetStoredSize(size)
 	}
@@ -45,7 +73,7 @@ func (w *Writer) WriteHashed(ctx context.Context, owner extent.Owner, size int64
 	return written, digest.Sum(), err
 }
 
-func (w *Writer) writeBody(ctx context.Context, owner extent.Owner, size int64, body io.Reader, digest *md5lanes.Digest, sealer *encryption.Cipher) (*Written, error) {
+func (w *Writer) writeBody(ctx context.Context, owner extent.Owner, size int64, body io.Reader, digest hasher, sealer *encryption.Cipher) (*Written, error) {
 	if err := checkOwner(&owner); err != nil {
 		return nil, err
 	}
@@ -79,7 +107,7 @@ type upload struct {
 	writer *Writer
 	owner  extent.Owner
 	size   int64
-	digest *md5lanes.Digest // It may be nil.
+	digest hasher // It may be nil.
 	// sealer may be nil. Otherwise each block is in memory twice until it has been hashed.
 	sealer *encryption.Cipher
 

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strconv"
 	"syscall"
+	"strings"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/sigv4"
@@ -141,6 +142,9 @@ func (c *connection) startRequest(r *request) {
 		Method: r.method, Path: r.path, Query: append(c.signed.Query[:0], r.query...), Headers: append(headers, optional...),
 	}
 
+	if usesCustomerKey && r.method != http.MethodDelete && strings.Count(r.path, "/") > 1 {
+		c.signed.Headers = append(c.signed.Headers, customerKeyHeaders...)
+	}
 	output := append(append(append(c.output[:0], r.method...), ' '), r.path...)
 	separator := byte('?')
 	for _, parameter := range r.query {

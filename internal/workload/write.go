@@ -64,6 +64,9 @@ func (w *worker) newPayloads(size int64, partCount int) ([]payload, etag) {
 			end = start + w.run.definition.partSize
 		}
 		parts[index] = w.newPayload(writeID, start, end-start)
+		if usesCustomerKey {
+			parts[index].md5 = etag(customerSecret.MaskDigest(parts[index].md5[:]))
+		}
 		digests = append(digests, parts[index].md5[:]...)
 	}
 	if partCount == 0 {

@@ -44,11 +44,11 @@ for argument in sys.argv[1:]:
                                     capture_output=True, text=True, env={**environment, "TRY_CUSTOMER_KEY": "1" if variant == "c" else ""})
             try:
                 figures = json.loads(result.stdout)["steps"][0]
-                median = (figures["latencies"].get("GET") or figures["latencies"]["PUT"])["p50_ms"]
+                median = max(figures["latencies"].values(), key=lambda latency: latency["p50_ms"] * latency["count"])["p50_ms"]
                 print(f"{label} {step} {figures['requests_per_second']:.0f}/s {figures['read_mb_per_second'] + figures['write_mb_per_second']:.0f}MB",
                       f"cpu {figures['server_cpu_us_per_request']:.1f} cores {figures['server_cores']:.1f} p50 {median:.1f} e{figures['errors']} x{result.returncode} st{get_stolen_seconds() - stolen:.0f}", flush=True)
             except (ValueError, KeyError, TypeError, IndexError):
-                print(label, step, "failed", result.stderr[-200:], flush=True)
+                print(label, step, "failed", result.stderr[-200:], result.stdout[:0], sys.exc_info()[1], flush=True)
     finally:
         cluster.terminate()
         cluster.wait()

@@ -44,6 +44,7 @@ linters:
             - github.com/tyto-store/tyto/internal/erasure
             - github.com/tyto-store/tyto/internal/clock
             - github.com/tyto-store/tyto/internal/failpoint
+            - github.com/tyto-store/tyto/internal/fifocache
             - github.com/tyto-store/tyto/internal/flow
             - github.com/tyto-store/tyto/internal/disk
             - github.com/tyto-store/tyto/internal/rpc
@@ -57,6 +58,7 @@ linters:
             - github.com/tyto-store/tyto/internal/flow
             - github.com/tyto-store/tyto/internal/rpc
             - github.com/tyto-store/tyto/internal/topology
+            - github.com/tyto-store/tyto/internal/fifocache
             - github.com/tyto-store/tyto/internal/extent$
         extent-roles:
           list-mode: lax

@@ -2,19 +2,17 @@
 package blockcache
 
 import (
-	"github.com/maypok86/otter/v2"
-
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/fifocache"
 )
 
 // cacheEntryOverhead approximates the memory of an entry and its slot in the table.
 const cacheEntryOverhead = 160
 
 // Cache holds verified blocks by write ID and block index, so moving a frame invalidates nothing.
-// Admission is by frequency (W-TinyLFU), so a scan evicts no hot block; see journal/decisions/block-cache.md.
-// It is safe for concurrent use, and a nil Cache holds nothing.
+// A scan evicts no hot block. It is safe for concurrent use, and a nil Cache holds nothing.
 type Cache struct {
-	blocks              *otter.Cache[blockKey, []byte]
+	blocks              *fifocache.Cache[blockKey, []byte]
 	misses, shortMisses missTable
 }
 
@@ -25,12 +23,10 @@ type blockKey struct {
 
 // New returns a cache that uses about capacity bytes.
 func New(capacity int64) *Cache {
-	return &Cache{misses: newMissTable(capacity / extent.BlockSize), shortMisses: newMissTable(capacity / typicalShortBlockSize), blocks: otter.Must(&otter.Options[blockKey, []byte]{
-		MaximumWeight: uint64(max(capacity, 1)),
-		Weigher:       func(_ blockKey, block []byte) uint32 { return uint32(cap(block) + cacheEntryOverhead) },
-		// Eviction runs on the caller, so the cache owns no goroutine.
-		Executor: func(task func()) { task() },
-	})}
+	return &Cache{
+		misses: newMissTable(capacity / extent.BlockSize), shortMisses: newMissTable(capacity / typicalShortBlockSize),
+		blocks: fifocache.New[blockKey](fifocache.Options[[]byte]{CapacityBytes: capacity, GetSize: func(block []byte) int { return cap(block) + cacheEntryOverhead }}),
+	}
 }
 
 // Get returns a block, which must not be modified. It does not allocate.
@@ -38,13 +34,13 @@ func (c *Cache) Get(writeID extent.WriteID, blockIndex int64) ([]byte, bool) {
 	if c == nil {
 		return nil, false
 	}
-	return c.blocks.GetIfPresent(blockKey{writeID, blockIndex})
+	return c.blocks.Get(blockKey{writeID, blockIndex})
 }
 
 // Put adds a whole, verified block, or a slice under GetSliceIndex. The cache keeps data, which must not be modified afterwards
 // and should not be a small part of a large array.
 func (c *Cache) Put(writeID extent.WriteID, blockIndex int64, data []byte) {
 	if c != nil {
-		c.blocks.SetIfAbsent(blockKey{writeID, blockIndex}, data)
+		c.blocks.Set(blockKey{writeID, blockIndex}, data)
 	}
 }

@@ -1,7 +1,6 @@
 package blockcache
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,35 +8,47 @@ import (
 	"github.com/tyto-store/tyto/internal/extent"
 )
 
+const testCapacity, testBlockSize, hotCount = 16 << 20, 8192, 1000
+
+// countHits reads blockCount blocks, and adds the missing ones.
+func countHits(cache *Cache, writeID extent.WriteID, blockCount int64) (hitCount int) {
+	block := make([]byte, testBlockSize)
+	for index := range blockCount {
+		if _, found := cache.Get(writeID, index); found {
+			hitCount++
+		} else {
+			cache.Put(writeID, index, block)
+		}
+	}
+	return hitCount
+}
+
 func TestCacheKeepsHotBlocksThroughAScan(t *testing.T) {
-	const capacity, hotCount, scanCount = 16 << 20, 1000, 10_000
-	const trialCount, minPassCount = 25, 19
-	var cache *Cache
-	block := make([]byte, 8192)
-	countHits := func(writeID extent.WriteID, blockCount int64) (hitCount int) {
-		for index := range blockCount {
-			if _, found := cache.Get(writeID, index); found {
-				hitCount++
-			} else {
-				cache.Put(writeID, index, block)
-			}
-		}
-		return hitCount
-	}
-	var hitCounts []int
-	for range trialCount {
-		cache = New(capacity)
-		hot, scanned := extent.NewWriteID(), extent.NewWriteID()
-		countHits(extent.NewWriteID(), scanCount)
+	const scanCount = 10_000
+	for range 25 {
+		cache, hot, scanned := New(testCapacity), extent.NewWriteID(), extent.NewWriteID()
+		countHits(cache, extent.NewWriteID(), scanCount)
 		for range 8 {
-			countHits(hot, hotCount)
+			countHits(cache, hot, hotCount)
 		}
-		countHits(scanned, scanCount)
-		hitCounts = append(hitCounts, countHits(hot, hotCount))
-		require.LessOrEqual(t, countHits(scanned, scanCount)*len(block), capacity)
+		countHits(cache, scanned, scanCount)
+		// The scan is five times the capacity, so an LRU cache would have no hit.
+		require.Greater(t, countHits(cache, hot, hotCount), hotCount*9/10)
+		require.LessOrEqual(t, countHits(cache, scanned, scanCount)*testBlockSize, testCapacity)
 	}
-	// The scan is five times the capacity, so an LRU cache would have no hit. Frequencies are estimates from
-	// a randomly seeded sketch, which keeps under 90% in about one trial of 60, so minPassCount trials must keep more.
-	slices.Sort(hitCounts)
-	require.Greater(t, hitCounts[trialCount-minPassCount], hotCount*9/10)
+}
+
+func TestFormerlyHotBlocksYieldToNewOnes(t *testing.T) {
+	cache := New(testCapacity)
+	for range 4 {
+		former := extent.NewWriteID()
+		for range 8 {
+			countHits(cache, former, hotCount)
+		}
+	}
+	current := extent.NewWriteID()
+	for range 3 {
+		countHits(cache, current, hotCount)
+	}
+	require.Greater(t, countHits(cache, current, hotCount), hotCount*6/10)
 }

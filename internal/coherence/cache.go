@@ -6,9 +6,8 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/maypok86/otter/v2"
-
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/fifocache"
 )
 
 const (
@@ -70,26 +69,22 @@ func (e *Entry[Record]) IsHot(now clock.Instant) bool {
 // Most keys are read once, and decoded records would be most of the garbage collector's work. So the cache keeps
 // only the encoding until a key's second read (journal/measurements/cost-per-request.md).
 type Cache[Record any] struct {
-	entries *otter.Cache[uint64, *Entry[Record]]
+	entries *fifocache.Cache[uint64, *Entry[Record]]
 	decode  func(encoded []byte) (Record, error)
 }
 
 // NewCache returns a cache of about capacityBytes. The records that decode returns may alias encoded.
 func NewCache[Record any](capacityBytes uint64, decode func(encoded []byte) (Record, error)) *Cache[Record] {
-	return &Cache[Record]{decode: decode, entries: otter.Must(&otter.Options[uint64, *Entry[Record]]{
-		MaximumWeight: capacityBytes,
-		Weigher: func(_ uint64, entry *Entry[Record]) uint32 {
-			return uint32(entryOverheadBytes + len(entry.Key.Name) + 2*len(entry.encoded))
-		},
-		OnAtomicDeletion: func(event otter.DeletionEvent[uint64, *Entry[Record]]) { event.Value.Lease.release() },
-		// Maintenance runs on the caller, which saves a goroutine wake-up.
-		Executor: func(task func()) { task() },
+	return &Cache[Record]{decode: decode, entries: fifocache.New[uint64](fifocache.Options[*Entry[Record]]{
+		CapacityBytes: int64(capacityBytes),
+		GetSize:       func(entry *Entry[Record]) int { return entryOverheadBytes + len(entry.Key.Name) + 2*len(entry.encoded) },
+		OnRemoval:     func(entry *Entry[Record]) { entry.Lease.release() },
 	})}
 }
 
 // Find returns the entry of key, whose HashKey is hash, or nil.
 func (c *Cache[Record]) Find(hash uint64, key Key) *Entry[Record] {
-	entry, isFound := c.entries.GetIfPresent(hash)
+	entry, isFound := c.entries.Get(hash)
 	if !isFound || entry.Key != key {
 		return nil
 	}
@@ -165,4 +160,4 @@ func (e *Entry[Record]) inheritRates(previous *Entry[Record]) {
 }
 
 // Remove drops the entry with the given hash, if any.
-func (c *Cache[Record]) Remove(hash uint64) { c.entries.Invalidate(hash) }
+func (c *Cache[Record]) Remove(hash uint64) { c.entries.Remove(hash) }

@@ -82,7 +82,7 @@ func TestRecordIsRetainedFromItsSecondRead(t *testing.T) {
 	f, cache, expectedStamp := newFixture(t, DefaultLimits), newStringCache(), Stamp{Epoch: 3, Time: 4}
 	first, err := cache.Store(&Validation[string]{Key: manifestKey, Hash: manifestHash}, []byte("a"), expectedStamp, 1)
 	require.NoError(t, err)
-	resident, _ := cache.entries.GetIfPresent(manifestHash)
+	resident, _ := cache.entries.Get(manifestHash)
 	require.Empty(t, resident.Record)
 	grant := f.requestLease(f.addGateway(), manifestHash)
 	grant.lease = &first.Lease

@@ -1,5 +1,6 @@
 package coherence
 
+import "github.com/tyto-store/tyto/internal/xp"
 import (
 	"cmp"
 	"sync"
@@ -192,6 +193,14 @@ func (q *Queue[Record]) decideLocked(now clock.Instant) Action[Record] {
 		return Action[Record]{}
 	case !batch.isUrgent:
 		interval = HotKeyInterval << max(0, q.inFlightCount-1)
+		if xp.On('f') {
+			interval = HotKeyInterval / 2 << max(0, q.inFlightCount-3)
+		}
+		if xp.On('n') {
+			interval = 2 * HotKeyInterval << max(0, q.inFlightCount-2)
+		}
+	case q.inFlightCount > 0 && xp.On('w'):
+		return Action[Record]{}
 	case q.inFlightCount > 0:
 		if interval = max(pipelineInterval, q.meanQueueingDelay); interval < minArrivalsPerInterval*q.meanArrivalGap {
 			interval = 0

@@ -1,9 +1,11 @@
 package disk
 
+import "github.com/tyto-store/tyto/internal/xp"
 import (
 	"errors"
 	"io/fs"
 	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -78,6 +80,13 @@ func readOnce(path string, buffer []byte, offset int64) (isFilled bool) {
 		return false
 	}
 	_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_RANDOM) // It affects only performance.
+	defer xp.Disk.Observe(time.Now())
+	if xp.On('a') {
+		if count, _ := unix.Preadv2(descriptor, [][]byte{buffer}, offset, unix.RWF_NOWAIT); count == len(buffer) {
+			return unix.Close(descriptor) == nil
+		}
+		_ = unix.Fadvise(descriptor, offset&^(128<<10-1), 128<<10, unix.FADV_WILLNEED)
+	}
 	count, _ := unix.Pread(descriptor, buffer, offset)
 	return unix.Close(descriptor) == nil && count == len(buffer)
 }

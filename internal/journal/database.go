@@ -1,5 +1,6 @@
 package journal
 
+import "github.com/tyto-store/tyto/internal/xp"
 import (
 	"bytes"
 	"cmp"
@@ -51,11 +52,21 @@ func openDatabase(config *Config, onFailure func(error)) (*database, error) {
 		MaxOpenFiles:                config.MaxOpenFiles / 2,
 		MemTableSize:                uint64(config.MemtableBytes),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       xp.GetNumber("XP_L0", 4),
 		L0StopWritesThreshold:       100,
 		LBaseMaxBytes:               256 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
 		EventListener: &pebble.EventListener{
+			CompactionEnd: func(info pebble.CompactionInfo) {
+				for _, table := range info.Output.Tables {
+					xp.Events.WithLabelValues("compacted").Add(float64(table.Size))
+				}
+			},
+			FlushEnd: func(info pebble.FlushInfo) {
+				for _, table := range info.Output {
+					xp.Events.WithLabelValues("flushed").Add(float64(table.Size))
+				}
+			},
 			BackgroundError: func(err error) {
 				if !errors.Is(err, pebble.ErrCancelledCompaction) {
 					onFailure(classifyError(err))

@@ -1,5 +1,6 @@
 package journal
 
+import "github.com/tyto-store/tyto/internal/xp"
 import (
 	"encoding/binary"
 	"fmt"
@@ -130,6 +131,12 @@ func (g *group) proposeQueued() {
 			return
 		}
 		delay := g.getTiming().MaxBatchDelay
+		if xp.On('e') {
+			delay *= 3
+		}
+		if xp.On('g') {
+			delay *= 8
+		}
 		if len(g.listUncommitted()) == 0 {
 			delay = min(delay, time.Duration((queue.meanOverlap-freeOverlap)*float64(delayPerOverlap)))
 		}

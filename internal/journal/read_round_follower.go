@@ -1,5 +1,6 @@
 package journal
 
+import "github.com/tyto-store/tyto/internal/xp"
 import (
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/rpc"
@@ -47,6 +48,10 @@ func (s *Store) handleReadRound(_ rpc.Peer, request *ReadRoundRequest, reply fun
 				response.IsConfirmed[index] = followed != nil && *followed == followedLeader{request.FromStore, item.Term, item.BootId}
 			}
 		}
+	}
+	if xp.On('d') {
+		s.config.Transport.BatchWrites(func() { reply(response, nil) })
+		return
 	}
 	reply(response, nil)
 }

@@ -1,5 +1,6 @@
 package journal
 
+import "github.com/tyto-store/tyto/internal/xp"
 import (
 	"cmp"
 	"slices"
@@ -181,6 +182,12 @@ func (s *roundSchedule) getDeadline() time.Time {
 		return time.Time{}
 	case s.newWaiterCount > 0:
 		interval := min(max(s.meanRoundTrip, minRoundInterval), maxRoundInterval)
+		if xp.On('r') {
+			interval /= 2
+		}
+		if xp.On('s') {
+			interval = max(interval, 2*time.Millisecond)
+		}
 		return s.lastSendTime.Add(time.Duration(float64(interval) * min(1, pacingGain*s.overlapShare)))
 	case !s.isHedged:
 		return s.lastSendTime.Add(2*s.meanRoundTrip + hedgeMargin)
@@ -218,7 +225,7 @@ func (s *roundSchedule) advance(now time.Time, actions *roundActions) {
 // selectVoters returns the voters that the newest waiter of quorum still needs a probe of.
 func (s *roundSchedule) selectVoters(quorum *readQuorum, now time.Time) []*roundVoter {
 	round, missingCount := quorum.waiters[len(quorum.waiters)-1].round, quorum.requiredCount
-	if s.meanRoundTrip >= minRoundInterval {
+	if s.meanRoundTrip >= minRoundInterval || xp.On('p') {
 		missingCount++
 	}
 	s.candidates = s.candidates[:0]

@@ -1,5 +1,6 @@
 package workload
 
+import "github.com/tyto-store/tyto/internal/xp"
 import (
 	"cmp"
 	"context"
@@ -260,6 +261,7 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 
 // Prepare creates the bucket and writes the initial objects.
 func (r *Runner) Prepare(ctx context.Context) error {
+	xp.Select(false)
 	data, isFirstClient := r.data, r.config.ClientIndex == 0
 	if isFirstClient {
 		if err := r.runBatch(ctx, "create bucket", 1, func(w *worker, _ int) bool {

@@ -1,5 +1,6 @@
 package workload
 
+import "github.com/tyto-store/tyto/internal/xp"
 import (
 	"cmp"
 	"context"
@@ -26,6 +27,7 @@ const (
 // requests in flight. The report covers all clients.
 func (r *Runner) RunStep(ctx context.Context, step Step) (*StepReport, error) {
 	step.Role = cmp.Or(step.Role, RoleFixed)
+	xp.Select(true)
 	r.printProgress("%s step: %s for %v", step.Role, formatTargetRate(step.Rate), step.Duration)
 	workers := slices.Concat(r.workers, r.writers)
 	var dials errgroup.Group

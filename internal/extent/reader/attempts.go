@@ -1,5 +1,6 @@
 package reader
 
+import "github.com/tyto-store/tyto/internal/xp"
 import (
 	"slices"
 	"time"
@@ -28,6 +29,9 @@ const (
 func getHedgeDelay(meanLatency time.Duration, isLarge bool) time.Duration {
 	if isLarge {
 		return min(hedgeFactor*meanLatency+bulkHedgeMargin, maxBulkHedgeDelay)
+	}
+	if xp.On('h') {
+		return min(2*meanLatency+time.Millisecond, maxHedgeDelay)
 	}
 	return min(hedgeFactor*meanLatency+smallHedgeMargin, maxHedgeDelay)
 }

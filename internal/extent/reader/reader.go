@@ -1,6 +1,7 @@
 // Package reader selects replicas, hedges reads, and verifies every block (I11).
 package reader
 
+import "github.com/tyto-store/tyto/internal/xp"
 import (
 	"bytes"
 	"cmp"
@@ -291,7 +292,11 @@ func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []to
 		disk, queueTimeout, hedgeDelay := attempts.startNext(sentAt)
 		if disk != 0 {
 			request.Disk, request.QueueTimeoutMs = disk, uint32(queueTimeout.Milliseconds())
-			r.sendRead(method, request, sentAt, results)
+			if xp.On('d') {
+				r.config.Transport.BatchWrites(func() { r.sendRead(method, request, sentAt, results) })
+			} else {
+				r.sendRead(method, request, sentAt, results)
+			}
 		}
 		if timer == nil {
 			timer = time.NewTimer(hedgeDelay)

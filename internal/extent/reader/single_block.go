@@ -1,5 +1,6 @@
 package reader
 
+import "github.com/tyto-store/tyto/internal/xp"
 import (
 	"bytes"
 	"context"
@@ -42,6 +43,7 @@ func (r *Reader) CountShortMiss(writeID extent.WriteID, blockIndex int64) int {
 // FetchRange reads a range that IsInOneBlock from a replica, and caches its block, or only the range if that is short. The result
 // must not be modified. age is the approximate time since the write, and affects only which replica is asked first.
 func (r *Reader) FetchRange(ctx context.Context, writeID extent.WriteID, segments []*extent.Segment, offset, length int64, age time.Duration) ([]byte, error) {
+	defer xp.Fetch.Observe(time.Now())
 	blocks, err := planFetch(writeID, segments, offset/extent.BlockSize, offset+length)
 	if err != nil {
 		return nil, err

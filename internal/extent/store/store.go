@@ -1,6 +1,7 @@
 // Package store serves the extent replicas on one node's disks.
 package store
 
+import "github.com/tyto-store/tyto/internal/xp"
 import (
 	"cmp"
 	"context"
@@ -346,7 +347,13 @@ func (s *Store) serveRead(_ rpc.Peer, request *extent.ReadRequest, reply func(*e
 	if request.SliceLength > 0 && len(request.WriteId) == len(extent.WriteID{}) {
 		reply = replyWithSlice(request, reply)
 	}
-	if !request.Background && s.readMemory(request, reply) {
+	isRead := false
+	if xp.On('d') && !request.Background {
+		s.config.Transport.BatchWrites(func() { isRead = s.readMemory(request, reply) })
+	} else {
+		isRead = !request.Background && s.readMemory(request, reply)
+	}
+	if isRead {
 		s.memoryReads.Inc()
 		return
 	}

@@ -1,5 +1,6 @@
 package store
 
+import "github.com/tyto-store/tyto/internal/xp"
 import (
 	"cmp"
 	"context"
@@ -143,7 +144,11 @@ func (v *volume) checkPrefix(id extent.ID, offset uint64) error {
 type syncLevel struct{ data, name bool }
 
 func (v *volume) write(class flow.Class, id extent.ID, offset int64, data []byte, level syncLevel) error {
-	file, err := v.device.OpenFile(v.getPath(id), disk.ReadWrite|disk.Direct)
+	mode := disk.ReadWrite | disk.Direct
+	if xp.On('b') {
+		mode = disk.ReadWrite
+	}
+	file, err := v.device.OpenFile(v.getPath(id), mode)
 	if err != nil {
 		return err
 	}

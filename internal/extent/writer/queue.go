@@ -1,5 +1,6 @@
 package writer
 
+import "github.com/tyto-store/tyto/internal/xp"
 import (
 	"context"
 	"fmt"
@@ -91,6 +92,9 @@ func (q *appendQueue) submit(owner extent.Owner, start uint64, blocks [][]byte) 
 	}
 	q.requests, q.queuedBytes = append(q.requests, request), q.queuedBytes+request.getFrameSize()
 	now, linger := time.Now(), maxLinger
+	if xp.On('l') {
+		linger *= 2
+	}
 	if q.queuedBytes >= lingerBytes || len(q.requests) >= q.concurrency.getBatchTarget() {
 		linger = 0
 	}

@@ -1,5 +1,6 @@
 package client
 
+import "github.com/tyto-store/tyto/internal/xp"
 import (
 	"context"
 	"fmt"
@@ -38,7 +39,7 @@ type Body struct {
 // ShouldForwardBody counts a small write of the gateway, and reports whether the leader of key would batch it better.
 func (c *Client) ShouldForwardBody(bucket *metadata.Bucket, key string, size int) bool {
 	ownRate := c.smallWriteRate.AddEvents(1, time.Now())
-	if size > metadata.MaxForwardedBodySize || c.smallWriteLatency.Get() > maxMeanWriteLatency || !c.view.Snapshot().Supports(topology.FeatureForwardedBodies) {
+	if size > metadata.MaxForwardedBodySize || xp.On('o') || !xp.On('y') && c.smallWriteLatency.Get() > maxMeanWriteLatency || !c.view.Snapshot().Supports(topology.FeatureForwardedBodies) {
 		return false
 	}
 	leader := c.router.Find(keys.EncodeObject(bucket.Id, key))

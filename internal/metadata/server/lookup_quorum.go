@@ -1,9 +1,11 @@
 package server
 
+import "github.com/tyto-store/tyto/internal/xp"
 import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
@@ -15,7 +17,9 @@ import (
 func (l *lookup) serveByQuorum() {
 	replica, term := l.shard.replica, l.term.Term()
 	l.pendingStepCount.Store(2)
+	start := time.Now()
 	replica.ConfirmLeadership(term, func(err error) {
+		xp.Round.Observe(start)
 		l.proofError = err
 		l.finishStep()
 	})

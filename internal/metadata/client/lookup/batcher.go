@@ -1,5 +1,6 @@
 package lookup
 
+import "github.com/tyto-store/tyto/internal/xp"
 import (
 	"context"
 	"errors"
@@ -163,7 +164,7 @@ func (b *lookupBatcher) buildRequest(batch *recordBatch) *metadata.LookupRequest
 	}
 	isRemote := b.node != b.view.SelfID()
 	prefersBlocks := !isInOtherZone(b.view, b.node) ||
-		b.isLeader() && !b.prefersLocalBlocks && b.view.Snapshot().Supports(topology.FeatureOptionalBlocks)
+		b.isLeader() && !xp.On('k') && !b.prefersLocalBlocks && b.view.Snapshot().Supports(topology.FeatureOptionalBlocks)
 	// A fetch would cost a leader that serves all gateways more than many records, and delay the whole batch.
 	servesAllZones := b.isLeader() && !slices.Contains(b.roster.Load().nearest, b)
 	items := make([]metadata.LookupItem, len(batch.Validations))

@@ -2,6 +2,7 @@
 // between a leader, its followers and relays, and the proof that each answer is current.
 package lookup
 
+import "github.com/tyto-store/tyto/internal/xp"
 import (
 	"cmp"
 	"context"
@@ -79,6 +80,9 @@ type Reader struct {
 
 // New registers the handlers of invalidations and of relayed lookups on config.Transport.
 func New(config Config) *Reader {
+	if config.Registerer != nil {
+		_ = config.Registerer.Register(xp.Events)
+	}
 	r := &Reader{
 		transport:       config.Transport,
 		view:            config.View,
@@ -125,6 +129,7 @@ func (r *Reader) getHolder(shard topology.ShardID) *coherence.Holder {
 // GetObject returns the current record of key, which is shared and must not be modified. The block that holds
 // byteRange may arrive with it.
 func (r *Reader) GetObject(ctx context.Context, key coherence.Key, byteRange coherence.Range) (*metadata.Object, error) {
+	defer xp.Lookup.Observe(time.Now())
 	hash := coherence.HashKey(key.BucketID, key.Name)
 	entry, now := r.records.Find(hash, key), r.prover.Now()
 	read := arrival{time: now}

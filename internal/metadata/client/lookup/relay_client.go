@@ -1,5 +1,6 @@
 package lookup
 
+import "github.com/tyto-store/tyto/internal/xp"
 import (
 	"cmp"
 	"context"
@@ -52,7 +53,7 @@ func (r *Reader) getPopularityThreshold() popularityThreshold {
 	if rate == 0 && len(snapshot.Nodes) > smallClusterNodeCount {
 		rate = defaultRelayReadRate
 	}
-	if !(rate > 0) || r.prover.AcceptsLeases() || !snapshot.Supports(topology.FeatureLookupRelays) {
+	if xp.On('n') || !(rate > 0) || r.prover.AcceptsLeases() || !snapshot.Supports(topology.FeatureLookupRelays) {
 		return popularityThreshold{}
 	}
 	return newPopularityThreshold(len(snapshot.Nodes), rate)
@@ -118,7 +119,11 @@ func (r *Reader) advanceAndUnlock(k *relayedKey, now time.Time) {
 		}
 	}
 	if k.mutex.Unlock(); relay != 0 {
-		r.sendToRelay(k, batch, relay, leader)
+		if xp.On('d') {
+			r.transport.BatchWrites(func() { r.sendToRelay(k, batch, relay, leader) })
+		} else {
+			r.sendToRelay(k, batch, relay, leader)
+		}
 	}
 }
 

@@ -1,5 +1,6 @@
 package lookup
 
+import "github.com/tyto-store/tyto/internal/xp"
 import (
 	"cmp"
 	"slices"
@@ -58,6 +59,9 @@ func (q *relayQueue) addRead(validation recordValidation) *relayBatch {
 }
 
 func (q *relayQueue) getSendTime() time.Time {
+	if xp.On('q') {
+		return q.lastSendTime.Add(min(max(q.meanRoundTrip/4, coherence.HotKeyInterval), maxRelayInterval))
+	}
 	return q.lastSendTime.Add(min(max(q.meanRoundTrip/2, coherence.HotKeyInterval), maxRelayInterval))
 }
 

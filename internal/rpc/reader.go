@@ -61,7 +61,7 @@ func (s *socket) readNetwork(destination []byte) (count int, err error) {
 	case s.owner.ctx.Err() != nil:
 		return 0, net.ErrClosed // Conn.Close waits for the end of runOnInput, which continuous input would postpone.
 	}
-	count, s.polled.isDrained, err = socketio.Read(s.polled.descriptor, destination)
+	count, s.polled.isDrained, err = s.retaining.Read(s.polled.descriptor, destination)
 	return count, err
 }
 

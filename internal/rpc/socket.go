@@ -23,9 +23,10 @@ type socket struct {
 	descriptor syscall.RawConn
 
 	// Only the reading goroutine uses these fields.
-	polled polledInput
-	input  []byte
-	unread []byte
+	retaining socketio.RetainingReader
+	polled    polledInput
+	input     []byte
+	unread    []byte
 	// boundary is nil once it is known that the connection carries only TLS records.
 	boundary *recordBoundary
 

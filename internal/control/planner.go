@@ -259,9 +259,22 @@ func (p *planner) planLeaderMove(shard LedShard, summaries weightSummaries) *Sha
 	return &ShardAction{TargetStore: target.StoreId}
 }
 
+// mayBalanceVoters requires that every voter is caught up. Those of a hot shard may lag while their nodes are stable,
+// because an overload makes them lag until the shard has moved. A learner has caught up before it replaces a voter.
+func (p *planner) mayBalanceVoters(shard LedShard) bool {
+	if len(shard.Report.LiveVoters) >= len(shard.Report.Shard.Voters) {
+		return true
+	}
+	return shard.load > 0 && !slices.ContainsFunc(shard.Report.Shard.Voters, func(voter topology.StoreID) bool {
+		node := topology.GetStoreNode(voter)
+		condition := p.conditions[node]
+		return !condition.isStable || p.snapshot.FindNode(node).GetStoreId() != voter || slices.Contains(condition.divergedShards, shard.Report.Shard.Id)
+	})
+}
+
 // planVoterMove returns the move that levels the weights most, or nil.
 func (p *planner) planVoterMove(shard LedShard, summaries weightSummaries) (action *ShardAction) {
-	if len(shard.Report.LiveVoters) < len(shard.Report.Shard.Voters) {
+	if !p.mayBalanceVoters(shard) {
 		return nil
 	}
 	bestDifference := shard.getMinImbalance()

@@ -30,10 +30,8 @@ func (p *planner) planSequence(shard LedShard, leaderSummaries, voterSummaries w
 	for ; step != nil && len(steps) < len(shard.Report.Shard.Voters); step = p.planVoterMove(shard, voterSummaries) {
 		steps = append(steps, step)
 		p.countAction(shard, step)
-		for _, voters := range [][]topology.StoreID{shard.Report.Shard.Voters, shard.Report.LiveVoters} {
-			if index := slices.Index(voters, step.ReplacedStore); index >= 0 {
-				voters[index] = step.TargetStore
-			}
+		for _, voters := range []*[]topology.StoreID{&shard.Report.Shard.Voters, &shard.Report.LiveVoters} {
+			*voters = append(slices.DeleteFunc(*voters, func(voter topology.StoreID) bool { return voter == step.ReplacedStore }), step.TargetStore)
 		}
 	}
 	if len(steps) < 2 {

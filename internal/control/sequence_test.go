@@ -36,6 +36,36 @@ func TestPartsOfAHotShardSpreadOver120NodesInTwoPlans(t *testing.T) {
 	require.Len(t, leaderCounts, 24)
 }
 
+func TestLaggingVoterDelaysTheMovesOfAHotShardOnlyIfItsNodeIsUnhealthy(t *testing.T) {
+	for name, test := range map[string]struct {
+		condition          nodeCondition
+		isCold, expectMove bool
+	}{
+		"overloaded": {condition: nodeCondition{isStable: true}, expectMove: true},
+		"cold":       {condition: nodeCondition{isStable: true}, isCold: true},
+		"restarted":  {condition: nodeCondition{}},
+		"down":       {condition: nodeCondition{downtime: time.Second}},
+		"diverged":   {condition: nodeCondition{isStable: true, divergedShards: []topology.ShardID{1, 2, 3, 4}}},
+	} {
+		cluster := newClusterAfterSplits(t, 12, 4)
+		if test.isCold {
+			clear(cluster.loads)
+		}
+		plan := cluster.newPlanner()
+		laggingVoter := plan.shards[0].Report.Shard.Voters[8]
+		plan.conditions[topology.GetStoreNode(laggingVoter)] = test.condition
+		for _, shard := range plan.shards {
+			shard.Report.LiveVoters = slices.DeleteFunc(shard.Report.LiveVoters, func(voter topology.StoreID) bool { return voter == laggingVoter })
+			require.Len(t, shard.Report.LiveVoters, 8)
+		}
+		hasMove := false
+		for _, actions := range plan.planActions() {
+			hasMove = hasMove || slices.ContainsFunc(actions, func(action *ShardAction) bool { return action.ReplacedStore != 0 })
+		}
+		require.Equal(t, test.expectMove, hasMove, name)
+	}
+}
+
 func TestLargeShardMovesOneVoterAtATime(t *testing.T) {
 	plan := newClusterAfterSplits(t, 12, 4).newPlanner()
 	for _, shard := range plan.shards {

@@ -25,3 +25,8 @@ four promise rounds ran at once. The power-loss round had failed in the same way
 ## Afterwards
 
 `.ci/run` passed three times in fresh clones: in 1,154 s beside other work, in 697 s on the idle machine, and in 735 s while other programs took up to a fifth of each core and wrote to the disk.
+
+## A journal fault on a node without a store
+
+The promise round on 18 nodes failed once, in its harness. A node had returned with an empty journal disk and opened its new store 10 s later. Its voters had moved to other nodes by then, so the wait for
+nine live voters ended, and the node refused to slow a journal that it did not have yet. The harness now repeats such an injection until it is accepted. No check, limit or seed changed. Why the store took 10 s was not established.

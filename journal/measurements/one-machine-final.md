@@ -15,7 +15,7 @@ Where does the main job stand against the release 0.3 (`5292a6e`)? **Of the targ
 | Nine nodes in memory: `full`, `scan`, `large`, PUTs of 1 MiB | | | 1.35, 1.2, 1.0, 1.1 | W2: 1.5, missed | One or two of each |
 | There, `mixed`, median | 120,600 | 125,800 | 0.96 | | One of three, at 1.06 |
 | Peak with encryption, over plain | 0.95 | | | At least 0.90: met | Five rounds; standard error 0.02 |
-| Peak with 1,000 sessions, over one key | 0.96 | | | At least 0.95: undecided | The same; 0.025 |
+| Peak with 1,000 sessions, over one key | 0.96 | | | At least 0.95: met by [a longer series](#temporary-credentials-and-encryption) | The same; 0.025 |
 
 ## Method
 
@@ -124,3 +124,15 @@ A cell is requests/s, µs per request, and the seconds stolen in 9 to 11 s.
 | Geometric mean over plain | | 0.96 | 0.95 |
 
 The plain steps of rounds 2 and 4 were at the threshold of a disturbed run, which favours the features. Without those rounds, the ratios are 0.94 for sessions and 0.92 for encryption.
+
+Five rounds could not decide the limit for sessions, so 46 more steps ran on the server of `575b48c9`, with the same options, in the order plain, sessions, sessions, plain, sessions, plain, plain, sessions. None was disturbed, or had an error.
+**Sessions cost 2.7%, with a standard error of 0.6 points** over the six series, so the limit holds.
+
+| series | plain, requests/s | `--sessions 1000` | ratio of geometric means |
+|---|---|---|---|
+| 1 | 144,185; 146,666; 136,838; 138,431 | 137,593; 132,699; 145,646 | 0.979 |
+| 2 | 135,510; 138,510; 151,832; 151,409 | 134,096; 136,036; 141,853 | 0.953 |
+| 3 | 148,246; 165,412; 160,903; 157,882 | 154,799; 152,425; 163,846; 151,287 | 0.984 |
+| 4 | 153,769; 150,653; 162,195; 148,375 | 147,435; 151,700; 154,674; 149,375 | 0.981 |
+| 5 | 160,675; 163,921; 159,862; 162,995 | 158,243; 151,010; 158,392; 152,502 | 0.958 |
+| 6 | 162,651; 157,849; 157,532; 153,077 | 150,179; 155,273; 157,616; 156,726 | 0.982 |

@@ -156,7 +156,15 @@ func (c *Cluster) Apply(fault func(context.Context, string) error, targets ...st
 // InjectFault makes each target inject fault into itself.
 func (c *Cluster) InjectFault(fault admin.Fault, targets ...string) {
 	c.t.Helper()
-	c.Apply(func(ctx context.Context, target string) error { return c.Inject(ctx, target, fault) }, targets...)
+	for _, target := range targets {
+		err := c.Inject(c.t.Context(), target, fault)
+		// A node that has returned with an empty journal disk has none until it gets a new store. Its shards can be whole before that.
+		if err != nil && fault.Disk == admin.JournalDisk {
+			WaitUntil(c.t, func() error { return c.Inject(c.t.Context(), target, fault) })
+			continue
+		}
+		require.NoError(c.t, err)
+	}
 }
 
 // NewS3Client returns a client of one node, without retries.

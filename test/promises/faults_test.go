@@ -106,7 +106,11 @@ func (s *scenario) inject(fault admin.Fault, target string) (states []*nodeState
 			if err != nil && len(node.Disks) == 0 && fault.Action == admin.FaultSlowZoneLinks && strings.Contains(err.Error(), "has not joined") {
 				continue
 			}
-			require.NoError(s.t, err)
+			if err != nil && fault.Disk == admin.JournalDisk {
+				s.cluster.InjectFault(fault, node.Name) // Waits for the node's store.
+			} else {
+				require.NoError(s.t, err)
+			}
 			states = append(states, state)
 		}
 	}

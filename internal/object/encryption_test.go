@@ -248,6 +248,18 @@ func TestEveryReadChecksTheCustomerKey(t *testing.T) {
 	})
 }
 
+func TestListingWithMetadataNeedsNoKey(t *testing.T) {
+	runWithMasterKey(t, func(f *fixture) {
+		for key, requested := range map[string]Encryption{"customer": withCustomerKey, "master": withMasterKey, "plain": {}} {
+			f.putEncrypted(key, Payload{Data: []byte(key)}, requested)
+		}
+		f.reader.masterKeys = nil
+		output, err := f.reader.ListObjects(background, ListInput{Bucket: testBucket, MaxKeys: 10, IncludesMetadata: true})
+		require.NoError(f, err)
+		require.Len(f, output.Objects, 3)
+	})
+}
+
 func TestCopiesBetweenAllEncryptions(t *testing.T) {
 	runWithMasterKey(t, func(f *fixture) {
 		require.NoError(f, f.writer.SetVersioning(background, testBucket, VersioningEnabled))

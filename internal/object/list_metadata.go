@@ -31,7 +31,7 @@ func (s *Service) listWithMetadata(ctx context.Context, input ListInput) (ListOu
 		entry := &output.Objects[index]
 		group.Go(func() error {
 			// The clone keeps a cached key from retaining the page.
-			head, err := s.HeadObject(ctx, GetInput{Bucket: input.Bucket, Key: strings.Clone(entry.Key)})
+			head, err := s.HeadObject(ctx, GetInput{Bucket: input.Bucket, Key: strings.Clone(entry.Key), IgnoresCustomerKey: true})
 			if err == nil {
 				entry.Size, entry.ETag, entry.ModificationTime = head.Size, head.ETag, head.ModificationTime
 				entry.StorageClass, entry.Metadata = GetStorageClass(head.Headers), &ListedMetadata{Headers: head.Headers, Tags: head.Tags}

@@ -92,7 +92,7 @@ type GetInput struct {
 	PartNumber int
 	// CustomerKey is required exactly if the version is encrypted with it.
 	CustomerKey *encryption.Secret
-	// IgnoresCustomerKey is for a HeadObject that reveals only the tags, or that the version exists.
+	// IgnoresCustomerKey is for a HeadObject that reveals only what a listing may: no checksum and no byte.
 	IgnoresCustomerKey bool
 }
 

@@ -3,7 +3,7 @@ export AWS_EC2_METADATA_DISABLED := true
 INSTALL_TOOL := GOBIN=$(CURDIR)/bin go install
 
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty)
-RELEASE_COMMIT ?= 5292a6e
+RELEASE_COMMIT ?= 8b3806e
 
 .PHONY: bench release build check test test-alerts test-upgrade lint lint-python generate bin/last-release
 
@@ -43,7 +43,7 @@ test-upgrade: bin/tyto-$(RELEASE_COMMIT)
 bin/last-release: bin/tyto-$(RELEASE_COMMIT)
 	ln -sf $(<F) $@
 
-# The executable of a commit, such as bin/tyto-5292a6e. It is built outside the repository.
+# The executable of a commit, such as bin/tyto-8b3806e. It is built outside the repository.
 bin/tyto-%:
 	set -e; directory=$$(mktemp -d); trap 'rm -rf $$directory' EXIT; \
 		git archive --output $$directory/source.tar $*; \

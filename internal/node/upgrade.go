@@ -43,7 +43,7 @@ func (s *services) startCalleeVersionUpdates() {
 	})
 }
 
-// markDisksOfUnsupportedRelease makes releases 0.1 and 0.2 refuse this node's disks, before its journal store accepts
+// markDisksOfUnsupportedRelease makes releases 0.1 to 0.3 refuse this node's disks, before its journal store accepts
 // a command that they would misread. They stop at the first copy of the map that they cannot read.
 func (n *Node) markDisksOfUnsupportedRelease(clusterMap *topology.Map) error {
 	disks := n.listWorkingDisks()
@@ -51,11 +51,11 @@ func (n *Node) markDisksOfUnsupportedRelease(clusterMap *topology.Map) error {
 		return nil
 	}
 	if !clusterMap.HasBuildVersion(topology.MinProtocolVersion) {
-		n.logger.Warn("the cluster map lists nodes of release 0.1 or 0.2, so this node serves only with nodes of its own release: " +
-			"stop every node and start them all with this release, or first complete a rolling upgrade to 0.3")
+		n.logger.Warn("the cluster map lists nodes of release 0.1, 0.2 or 0.3, so this node serves only with nodes of its own release: " +
+			"stop every node and start them all with this release, or first complete a rolling upgrade to 0.4")
 	}
 	if !slices.ContainsFunc(disks, func(target *nodeDisk) bool { return n.saveMap(target, clusterMap) }) {
-		return errors.New("cannot upgrade the disks of release 0.1 or 0.2, because none accepts a write of the cluster map")
+		return errors.New("cannot upgrade the disks of release 0.1, 0.2 or 0.3, because none accepts a write of the cluster map")
 	}
 	return nil
 }

@@ -14,10 +14,10 @@ func TestSavedMapChangesItsFormatWhenTheUpgradeCompletes(t *testing.T) {
 	target := &nodeDisk{Disk: disk.NewMemory()}
 	n := &Node{disks: []*nodeDisk{target}}
 	var saved mapCopy
-	for index, version := range []uint32{3, 3, 4, 4} {
+	for index, version := range []uint32{4, 4, 5, 5} {
 		expected := &topology.Map{
 			FormatVersion: topology.MapFormatVersion, Version: uint64(index + 1),
-			Nodes:  []*topology.Node{{Id: 1, ProtocolVersion: 4}, {Id: 2, ProtocolVersion: version}},
+			Nodes:  []*topology.Node{{Id: 1, ProtocolVersion: 5}, {Id: 2, ProtocolVersion: version}},
 			Shards: []*topology.Shard{{Id: 1, EndKey: make([]byte, 100*disk.Alignment)}}, // Large enough for deltas.
 		}
 		saved = n.updateMapCopy(target, saved, expected)
@@ -46,8 +46,8 @@ func TestPreviousReleaseIsCalledOnlyDuringARollingUpgradeFromIt(t *testing.T) {
 		versions []uint32
 		expected uint32
 	}{
-		{[]uint32{3, 3, 3}, 3}, {[]uint32{4, 4, 3}, 3}, {[]uint32{2, 3, 3}, 3},
-		{[]uint32{4, 4, 4}, 4}, {[]uint32{3, 3, 2}, 4}, {[]uint32{0, 0, 0}, 4},
+		{[]uint32{4, 4, 4}, 4}, {[]uint32{5, 5, 4}, 4}, {[]uint32{3, 4, 4}, 4},
+		{[]uint32{5, 5, 5}, 5}, {[]uint32{4, 4, 3}, 5}, {[]uint32{0, 0, 0}, 5},
 	} {
 		require.Equal(t, test.expected, getMinCalleeVersion(buildMapWithVersions(test.versions...), 1), test.versions)
 	}
@@ -57,7 +57,7 @@ func TestDisksOfAnUnsupportedReleaseAreMarkedAtTheStart(t *testing.T) {
 	for _, test := range []struct {
 		versions       []uint32
 		expectedFormat uint32
-	}{{[]uint32{0, 0}, 3}, {[]uint32{2, 2}, 3}, {[]uint32{3, 2}, 3}, {[]uint32{4, 2}, 4}} {
+	}{{[]uint32{0, 0}, 4}, {[]uint32{2, 2}, 4}, {[]uint32{3, 3}, 4}, {[]uint32{4, 3}, 4}, {[]uint32{5, 3}, 5}} {
 		target := &nodeDisk{Disk: disk.NewMemory()}
 		n := &Node{disks: []*nodeDisk{target}, logger: slog.New(slog.DiscardHandler)}
 		require.NoError(t, n.markDisksOfUnsupportedRelease(buildMapWithVersions(test.versions...)))

@@ -150,7 +150,7 @@ func (c *connection) writeHello(local Identity) error {
 
 // acceptsSealedData expects c.class to be set.
 func (c *connection) acceptsSealedData() bool {
-	return (c.class == ClassBulk || c.class == ClassBackground) && c.transport.helloVersion == ProtocolVersion
+	return c.class == ClassBulk || c.class == ClassBackground
 }
 
 // readHello sets c.remote and c.remoteAddress.

@@ -70,7 +70,7 @@ func TestSealedAndPlainFramesShareAConnection(t *testing.T) {
 		"current": startDataEcho(t, TCPNetwork, ProtocolVersion), "older": startDataEcho(t, TCPNetwork, MinProtocolVersion), "loopback": caller,
 	} {
 		requireDataEcho(t, caller, callee, newDataBlob(minSealedBytes*2))
-		require.Equal(t, name == "current", caller.getPeer(callee.Address()).clients[ClassBulk].Load().connection.Load().sendsSealedData)
+		require.Equal(t, name != "loopback", caller.getPeer(callee.Address()).clients[ClassBulk].Load().connection.Load().sendsSealedData)
 		var calls sync.WaitGroup
 		for _, size := range []int{8, 40_000, minSealedBytes + 6, minSealedBytes + 7, sealedPieceBytes + 7, sealedPieceBytes + 8, 9, 1<<20 + 7, 100} {
 			calls.Go(func() { requireDataEcho(t, caller, callee, newDataBlob(size)) })

@@ -10,16 +10,16 @@ import (
 
 const (
 	// ProtocolVersion is the version that this build names in its hellos.
-	ProtocolVersion = 4
+	ProtocolVersion = 5
 	// MinProtocolVersion is the oldest version of a peer that this build serves or calls.
-	MinProtocolVersion = 3
+	MinProtocolVersion = 4
 	// version1ProtocolName is offered with ALPN only so that such a peer receives errUnsupportedVersion.
 	version1ProtocolName = "tyto/1"
 )
 
 var (
 	// errUnsupportedVersion is logged at both ends.
-	errUnsupportedVersion = errors.New("a node of release 0.1 or 0.2 cannot run beside a release after 0.3: " +
+	errUnsupportedVersion = errors.New("a node of release 0.1, 0.2 or 0.3 cannot run beside a release after 0.4: " +
 		"complete a rolling upgrade to each release in turn, or stop every node and start them all with the newest release")
 	errRetiredVersion = errors.New("the peer's protocol version is retired")
 )

@@ -53,6 +53,7 @@ func TestPeerOfAnUnsupportedReleaseReceivesTheUpgradePath(t *testing.T) {
 	}{
 		"release 0.1":       {version1ProtocolName, frameHeader{kind: kindHello}, false},
 		"release 0.2":       {protocolName, frameHeader{kind: kindHello}, true},
+		"release 0.3":       {protocolName, frameHeader{kind: kindHello, callID: 3 << 32}, true},
 		"release 0.2, join": {protocolName, frameHeader{kind: kindHello, status: uint8(ClassJoin)}, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {

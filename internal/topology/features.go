@@ -5,7 +5,8 @@ import "github.com/tyto-store/tyto/internal/rpc"
 const (
 	// ProtocolVersion increases when a release adds a Feature.
 	ProtocolVersion = rpc.ProtocolVersion
-	// MinProtocolVersion is the oldest version that runs beside this build. Its commands need no Feature.
+	// MinProtocolVersion is the oldest version that runs beside this build. Its features keep their gates,
+	// because the map lists older nodes during an upgrade that stops every node.
 	MinProtocolVersion = rpc.MinProtocolVersion
 )
 

@@ -9,7 +9,7 @@ import (
 func TestFeatureIsSupportedOnlyAfterEveryNodeHasCompletedItsUpgrade(t *testing.T) {
 	for feature := range featureCount {
 		version := feature.GetVersion()
-		require.Greater(t, version, uint32(MinProtocolVersion), "feature %d has no version, or needs no gate", feature)
+		require.GreaterOrEqual(t, version, uint32(MinProtocolVersion), "feature %d has no version, or needs no gate", feature)
 		require.LessOrEqual(t, version, uint32(ProtocolVersion), "feature %d", feature)
 		for last, expected := range map[*Node]bool{
 			{ProtocolVersion: 0}:                                   false,

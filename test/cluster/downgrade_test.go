@@ -48,10 +48,10 @@ func TestDowngradeIsRefusedOnlyAfterACompleteUpgrade(t *testing.T) {
 	cluster.Apply(cluster.Terminate, "a1")
 
 	// Restart fails only if the process exits before its first liveness check.
-	const refusal = "has protocol version 3, but the cluster has completed its upgrade"
+	const refusal = "has protocol version 4, but the cluster has completed its upgrade"
 	require.NoError(t, cluster.SetBinary(release))
 	_ = cluster.Restart(t.Context(), "a1")
-	requireExit("a1", "has format version 4: this build supports versions 1 to 3")
+	requireExit("a1", "has format version 5: this build supports versions 1 to 4")
 	_ = cluster.Restart(t.Context(), "b2")
 	requireExit("b2", refusal)
 	for _, diskCount := range []int{0, 2} {

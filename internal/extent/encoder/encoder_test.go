@@ -234,7 +234,9 @@ func TestI19ExtentThatCanGrowOrClusterThatCannotHoldItIsNotEncoded(t *testing.T)
 			requireRefusal(name)
 		}
 		require.NoError(t, cluster.Table.UpdateExtent(t.Context(), id, func(*extent.Row) (*extent.Row, error) { return closed, nil }))
-		cluster.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.Nodes[8].ProtocolVersion = topology.MinProtocolVersion })
+		cluster.UpdateMap(func(snapshot *topology.Snapshot) {
+			snapshot.Nodes[8].ProtocolVersion = topology.FeatureErasureCoding.GetVersion() - 1
+		})
 		requireRefusal("a node of the last release")
 		cluster.EnableFeatures()
 		cluster.SetDiskState(topology.DiskState_DISK_STATE_FULL, 17, 18)

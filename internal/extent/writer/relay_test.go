@@ -44,7 +44,7 @@ func writeToEachBulkStream(cluster *extenttest.Cluster, gateway *extenttest.Node
 }
 
 func TestLargeAppendCrossesToEachZoneOnceUnlessANodeIsOlder(t *testing.T) {
-	for version, expectedCopyCount := range map[uint32]float64{topology.ProtocolVersion: 2, topology.MinProtocolVersion: 4} {
+	for version, expectedCopyCount := range map[uint32]float64{topology.ProtocolVersion: 2, topology.FeatureAppendRelay.GetVersion() - 1: 4} {
 		extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
 			cluster.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.Nodes[8].ProtocolVersion = version })
 			writeToEachBulkStream(cluster, gateway)

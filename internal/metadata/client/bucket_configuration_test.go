@@ -191,7 +191,7 @@ func TestRefusedConfigurationChangeLeavesTheBucketOpen(t *testing.T) {
 		require.ErrorIs(f.t, f.client.UpdateBucketConfiguration(f.ctx, "absent", nil), metadata.ErrNoSuchBucket)
 		require.ErrorIs(f.t, appendToConfiguration(f.ctx, f.client, string(make([]byte, metadata.MaxBucketConfigurationSize+1))), metadata.ErrConfigurationTooLarge)
 		require.NoError(f.t, appendToConfiguration(f.ctx, f.client, ""))
-		f.publishProtocolVersion(topology.MinProtocolVersion)
+		f.publishProtocolVersion(topology.FeatureBucketConfiguration.GetVersion() - 1)
 		require.ErrorIs(f.t, appendToConfiguration(f.ctx, f.AddGateway().Client, "1"), metadata.ErrUpgradePending)
 		require.True(f.t, f.bucket.EqualVT(f.getBucket(f.other)))
 	})

@@ -33,7 +33,7 @@ func TestI12MoveFollowsAFrameOutOfItsLocatedRow(t *testing.T) {
 func TestLongPartHasASegmentRowOnlyIfEveryNodeKnowsThem(t *testing.T) {
 	runInCluster(t, nil, func(f *fixture) {
 		f.createUpload("key", "id")
-		for _, version := range []uint32{topology.MinProtocolVersion, topology.ProtocolVersion} {
+		for _, version := range []uint32{topology.FeatureLongLayouts.GetVersion() - 1, topology.ProtocolVersion} {
 			f.publishProtocolVersion(version)
 			require.NoError(t, f.AddGateway().PutPart(f.ctx, f.bucket, "key", []byte("id"), makePart(1, 1, metadata.MaxPartRowSize/20)))
 			page, err := f.other.ListParts(f.ctx, bucketName, "key", []byte("id"), 0, 1)

@@ -78,7 +78,7 @@ func TestShardWithOnlyDeleteMarkersHasAMedianKey(t *testing.T) {
 func TestNullVersionNeedsNoUpgrade(t *testing.T) {
 	runInCluster(t, nil, func(f *fixture) {
 		f.putObject("key", makeObject("content"))
-		f.publishProtocolVersion(topology.MinProtocolVersion)
+		f.publishProtocolVersion(topology.FeatureVersioning.GetVersion() - 1)
 		gateway, otherID := f.AddGateway(), make([]byte, metadata.ObjectIDSize)
 		page, err := gateway.ListVersions(f.ctx, bucketName, metadata.ListQuery{Limit: 2}, nil)
 		require.NoError(t, err)

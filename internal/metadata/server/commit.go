@@ -8,7 +8,6 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/state"
 	"github.com/tyto-store/tyto/internal/rpc"
-	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // serveCommit inspects the batch before it proposes the same bytes, because a batch that Apply
@@ -63,5 +62,5 @@ func (s *Server) serveCommit(_ rpc.Peer, request *metadata.CommitRequest, reply 
 }
 
 func (s *Server) isSupportedByAllNodes(protocolVersion uint32) bool {
-	return protocolVersion <= topology.MinProtocolVersion || s.view.Snapshot().HasProtocolVersion(protocolVersion) || failpoint.IsEnabled("propose-ungated-command")
+	return protocolVersion <= metadata.CommandVersion || s.view.Snapshot().HasProtocolVersion(protocolVersion) || failpoint.IsEnabled("propose-ungated-command")
 }

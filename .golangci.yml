@@ -26,7 +26,7 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["**/internal/rpc/**", "**/internal/disk/**", "**/internal/clock/**", "**/internal/encryption/**", "**/internal/erasure/**", "**/internal/flow/**", "**/internal/topology/**", "**/internal/sigv4/**", "**/internal/httpserver/**", "!$test", "!**/*test/**"]
+          files: ["**/internal/rpc/**", "**/internal/disk/**", "**/internal/clock/**", "**/internal/erasure/**", "**/internal/flow/**", "**/internal/topology/**", "**/internal/sigv4/**", "**/internal/httpserver/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/ascii
@@ -38,7 +38,7 @@ linters:
             - github.com/tyto-store/tyto/internal/rpc
         storage:
           list-mode: lax
-          files: ["**/internal/journal/**", "**/internal/extent/*.go", "**/internal/coherence/**", "**/internal/witness/**", "!$test", "!**/*test/**"]
+          files: ["**/internal/journal/**", "**/internal/extent/*.go", "**/internal/coherence/**", "**/internal/witness/**", "**/internal/encryption/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/erasure
@@ -116,6 +116,7 @@ linters:
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/clock
+            - github.com/tyto-store/tyto/internal/encryption
             - github.com/tyto-store/tyto/internal/failpoint
             - github.com/tyto-store/tyto/internal/topology
         services:

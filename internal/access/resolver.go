@@ -3,8 +3,11 @@ package access
 import (
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -38,10 +41,40 @@ type Resolver struct {
 	View   *topology.View
 	Lease  *Lease
 	Tokens *Tokens
+	// MasterKeys may be nil.
+	MasterKeys *encryption.Keyring
 	// GetTime returns Principal.Time.
 	GetTime func() time.Time
 	// GetMaxIssueTime bounds the start of a session, because GetTime follows a local clock that is far ahead.
 	GetMaxIssueTime func() time.Time
+
+	unwrapped atomic.Pointer[unwrappedKeys]
+}
+
+// unwrappedKeys maps the access keys of one snapshot that requests have used to copies with their secrets in clear text.
+type unwrappedKeys struct {
+	snapshot *topology.Snapshot
+	keys     sync.Map
+}
+
+// unwrapKey takes a key of snapshot.
+func (r *Resolver) unwrapKey(key *topology.AccessKey, snapshot *topology.Snapshot) (*topology.AccessKey, error) {
+	if key.MasterKeyId == 0 {
+		return key, nil
+	}
+	cache := r.unwrapped.Load()
+	if cache == nil || cache.snapshot != snapshot {
+		cache = &unwrappedKeys{snapshot: snapshot}
+		r.unwrapped.Store(cache)
+	}
+	if cached, isFound := cache.keys.Load(key); isFound {
+		return cached.(*topology.AccessKey), nil
+	}
+	unwrapped, err := r.MasterKeys.UnwrapAccessKey(key, snapshot.Map)
+	if err == nil {
+		cache.keys.Store(key, unwrapped)
+	}
+	return unwrapped, err
 }
 
 // Resolve returns the Principal of an access key ID and a session token, which is empty unless the ID is a session's.
@@ -84,7 +117,8 @@ func (r *Resolver) resolveKey(id string) (Principal, error) {
 			return Principal{}, err
 		}
 		if key, isFound := snapshot.FindAccessKey(id); isFound && last.isWithin(LeaseDuration, now) {
-			return Principal{Key: key, Time: r.GetTime()}, nil
+			unwrapped, err := r.unwrapKey(key, snapshot)
+			return Principal{Key: unwrapped, Time: r.GetTime()}, err
 		}
 		isRecent := last.isWithin(UnknownKeyLeaseDuration, now)
 		switch {
@@ -111,8 +145,15 @@ func (r *Resolver) Confirm(principal Principal) (current *topology.AccessKey, re
 	if err != nil {
 		return nil, 0, err
 	}
-	current, isFound := snapshot.FindAccessKey(principal.Key.Id)
-	if !isFound || current.Secret != principal.Key.Secret {
+	stored, isFound := snapshot.FindAccessKey(principal.Key.Id)
+	if !isFound {
+		return nil, 0, ErrUnknownKey
+	}
+	current, err = r.unwrapKey(stored, snapshot)
+	if err != nil {
+		return nil, 0, err
+	}
+	if current.Secret != principal.Key.Secret {
 		return nil, 0, ErrUnknownKey
 	}
 	return current, max(snapshot.RevocationVersion, topology.InitialRevocationVersion), nil

@@ -37,6 +37,7 @@ type cause int
 const (
 	causeNoMajority cause = iota
 	causeLostData
+	causeLostMasterKey
 	causeDivergence
 	causeNoLeader
 	causeFullDisks
@@ -57,6 +58,7 @@ const (
 	causeMissingCopies
 	causePendingChecks
 	causeDeletionHold
+	causePendingRotation
 	causeDifferentMasterKeys
 	causeSharedDevices
 	causeNoErasureCoding
@@ -70,6 +72,9 @@ var findingTemplates = [causeCount]Finding{
 			`Otherwise start the missing nodes; if they will not return, follow "A shard without a leader" in docs/operations.md.`},
 	causeLostData: {Severity: SeverityCritical, Title: "Data is lost",
 		Action: "Bring back any absent node or disk. 'tyto lost' lists the objects: write them again, or delete them."},
+	causeLostMasterKey: {Severity: SeverityCritical, Title: "A master key is missing",
+		Action: "Restore it to every --master-key-file. If it is gone for good, delete the objects that 'tyto lost' lists, " +
+			`replace the access keys, and follow "A missing or wrong key" in docs/encryption.md.`},
 	causeDivergence: {Severity: SeverityCritical, Title: "Nodes hold writes that the cluster has lost",
 		Action: `Keep their disks, and follow "Diverged replicas" in docs/operations.md.`},
 	causeNoLeader: {Severity: SeverityCritical, Title: "Some keys are unavailable",
@@ -80,7 +85,7 @@ var findingTemplates = [causeCount]Finding{
 		Action: "Start or add nodes, and replace the failed disks."},
 	causeUnreachableData: {Severity: SeverityCritical, Title: "Some data has no reachable copy",
 		Action: "Start the nodes that are down, and do not erase their disks."},
-	causeMissingMasterKey: {Severity: SeverityCritical, Title: "Some nodes cannot serve encrypted objects",
+	causeMissingMasterKey: {Severity: SeverityCritical, Title: "Some nodes lack a master key",
 		Action: "Give every node the same --master-key-file."},
 	causeNoSpareVoter: {Severity: SeverityCritical,
 		Action: "Start the nodes that are down. Until then, stop no node and reboot no machine."},
@@ -103,6 +108,8 @@ var findingTemplates = [causeCount]Finding{
 		Action: "Wait for repair. It replaces the copies of a node that is down after --repair-grace-period, if other disks have room."},
 	causePendingChecks: {Severity: SeverityWarning, Title: "Checks of the stored data are pending", Action: "Wait for them before you restart a node."},
 	causeDeletionHold:  {Severity: SeverityWarning, Title: "Deletions are on hold"},
+	causePendingRotation: {Severity: SeverityWarning, Title: "A new master key is not in use yet",
+		Action: "Restart the named nodes with the same --master-key-file, or decommission those that will not return. Remove no line until then."},
 	causeDifferentMasterKeys: {Severity: SeverityNotice, Title: "The nodes have different master keys",
 		Action: "Give every node the same --master-key-file."},
 	causeSharedDevices: {Severity: SeverityNotice, Title: "Disks share a device", Action: "Give each disk a device of its own, unless this is a test cluster."},

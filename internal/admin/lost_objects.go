@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/loss"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/repair"
@@ -21,8 +22,8 @@ type LostObjects struct {
 	HidesKeys bool `json:"hides_keys,omitempty"`
 }
 
-func getLossScope(reports *control.ReportsResponse, summary *repair.Summary) loss.Scope {
-	scope := loss.Scope{UnrecoverableExtentCount: summary.UnrecoverableCount}
+func getLossScope(reports *control.ReportsResponse, summary *repair.Summary, masterKeys *masterKeyReport) loss.Scope {
+	scope := loss.Scope{UnrecoverableExtentCount: summary.UnrecoverableCount, MissingMasterKeys: masterKeys.listMissingKeys()}
 	for node, heartbeat := range reports.Heartbeats {
 		if len(heartbeat.DivergedShards)+len(heartbeat.ExcludedDivergedShards) > 0 {
 			scope.DivergedNodes = append(scope.DivergedNodes, node)
@@ -44,7 +45,7 @@ func (s *Status) hideKeys() {
 	}
 	for index := range s.LostObjects.Objects {
 		object := &s.LostObjects.Objects[index]
-		object.Key, object.VersionID = "", ""
+		object.Key, object.VersionID, object.UploadID = "", "", ""
 	}
 	if s.LostObjects.HidesKeys = true; s.LostObjects.Error != "" {
 		s.LostObjects.Error = "'tyto status' has the reason"
@@ -66,10 +67,20 @@ type lostObjectLine struct {
 }
 
 func (s *server) listLostObjects(writer http.ResponseWriter, request *http.Request) {
+	writeObjectLines(writer, func(visit func(loss.Object)) error { return SearchLostObjects(request.Context(), s.Backend, visit) })
+}
+
+func (s *server) listMasterKeyUses(writer http.ResponseWriter, request *http.Request) {
+	writeObjectLines(writer, func(visit func(loss.Object)) error {
+		return SearchMasterKeyUses(request.Context(), s.Backend, request.PathValue("id"), visit)
+	})
+}
+
+func writeObjectLines(writer http.ResponseWriter, search func(visit func(loss.Object)) error) {
 	writer.Header().Set("Content-Type", "application/jsonl")
 	// A failed write means that the client has gone, which also ends the request's context.
 	encoder, last := json.NewEncoder(writer), lostObjectLine{}
-	err := SearchLostObjects(request.Context(), s.Backend, func(object loss.Object) {
+	err := search(func(object loss.Object) {
 		_ = encoder.Encode(lostObjectLine{Object: &object})
 		_ = http.NewResponseController(writer).Flush()
 	})
@@ -89,8 +100,23 @@ func SearchLostObjects(ctx context.Context, backend Backend, visit func(loss.Obj
 	if err != nil {
 		return err
 	}
+	masterKeys, countErr := waitForMasterKeyReport(ctx, inspector, reports)
 	summary, err := getSummary(ctx, backend, reports)
-	return errors.Join(err, checkLossesAreKnown(summary), inspector.LossSearcher.Search(ctx, getLossScope(reports, summary), visit))
+	searchErr := inspector.LossSearcher.Search(ctx, getLossScope(reports, summary, masterKeys), visit)
+	return errors.Join(err, countErr, checkLossesAreKnown(summary), searchErr)
+}
+
+// SearchMasterKeyUses passes every version and upload that needs a master key to visit. idText is the key's formatted ID.
+func SearchMasterKeyUses(ctx context.Context, backend Backend, idText string, visit func(loss.Object)) error {
+	id, err := encryption.ParseKeyID(idText)
+	if err != nil {
+		return err
+	}
+	inspector, err := backend.GetInspector()
+	if err != nil {
+		return err
+	}
+	return inspector.LossSearcher.SearchMasterKey(ctx, id, visit)
 }
 
 // checkLossesAreKnown returns an error if further extents may soon count as unrecoverable.
@@ -107,7 +133,16 @@ func checkLossesAreKnown(summary *repair.Summary) error {
 
 // ListLostObjects passes every lost object to visit, as the node finds it.
 func (c Client) ListLostObjects(ctx context.Context, visit func(loss.Object) error) error {
-	body, err := c.openResponse(ctx, http.MethodGet, "/v1/lost", nil)
+	return c.readObjectLines(ctx, "/v1/lost", visit)
+}
+
+// ListMasterKeyUses is ListLostObjects for the versions and uploads that need the master key with id.
+func (c Client) ListMasterKeyUses(ctx context.Context, id uint64, visit func(loss.Object) error) error {
+	return c.readObjectLines(ctx, "/v1/master-keys/"+encryption.FormatKeyID(id)+"/objects", visit)
+}
+
+func (c Client) readObjectLines(ctx context.Context, path string, visit func(loss.Object) error) error {
+	body, err := c.openResponse(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return err
 	}

@@ -52,6 +52,8 @@ func GetStatus(ctx context.Context, backend Backend) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
+	masterKeys := readMasterKeyReport(ctx, inspector, reports)
+	status.addMasterKeys(masterKeys)
 	if status.Healthy {
 		status.confirmVoters(ctx, recoverer, reports.Map)
 	}
@@ -67,7 +69,7 @@ func GetStatus(ctx context.Context, backend Backend) (*Status, error) {
 	}
 	status.addRedundancy(summary)
 	// An incomplete summary does not show that a loss has ended.
-	if scope := getLossScope(reports, summary); err == nil || !scope.IsEmpty() {
+	if scope := getLossScope(reports, summary, masterKeys); err == nil || !scope.IsEmpty() {
 		if sample := inspector.LossSampler.GetSample(ctx, scope); sample != nil {
 			status.LostObjects = &LostObjects{Sample: *sample}
 		}
@@ -145,7 +147,9 @@ type NodeScrub struct {
 	Orphans       uint64 `json:"orphans"`
 	// JournalError is the damage found in the journal store, and Error why the node was not scrubbed.
 	JournalError string `json:"journal_error,omitempty"`
-	Error        string `json:"error,omitempty"`
+	// MasterKeyError names the needed master keys that the cluster lacks. It is the same for every node.
+	MasterKeyError string `json:"master_key_error,omitempty"`
+	Error          string `json:"error,omitempty"`
 }
 
 func (s *server) scrub(request *http.Request, input ScrubRequest) ([]NodeScrub, error) {
@@ -164,6 +168,10 @@ func (s *server) scrub(request *http.Request, input ScrubRequest) ([]NodeScrub, 
 		return nil, err
 	}
 	outcomes, err := service.Scrub(request.Context(), nodes)
+	if err != nil {
+		return nil, err
+	}
+	masterKeyErr := checkMasterKeys(request.Context(), s.Backend)
 	var results []NodeScrub
 	for _, outcome := range outcomes {
 		report := outcome.Report
@@ -175,9 +183,12 @@ func (s *server) scrub(request *http.Request, input ScrubRequest) ([]NodeScrub, 
 		if outcome.Err != nil {
 			result.Error = outcome.Err.Error()
 		}
+		if masterKeyErr != nil {
+			result.MasterKeyError = masterKeyErr.Error()
+		}
 		results = append(results, result)
 	}
-	return results, err
+	return results, nil
 }
 
 // Scrub verifies and repairs the selected nodes' data, and returns when that is done.

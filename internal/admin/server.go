@@ -61,6 +61,7 @@ func NewHandler(config Config) http.Handler {
 	keylessConsole.Handle("/", console)
 	keylessConsole.Handle("GET /v1/status", handleJSON(s.getStatusWithoutKeys))
 	private.HandleFunc("GET /v1/lost", s.listLostObjects)
+	private.HandleFunc("GET /v1/master-keys/{id}/objects", s.listMasterKeyUses)
 	private.Handle(checkedPathPrefix+"/v1/", http.StripPrefix(checkedPathPrefix, private))
 	private.HandleFunc("GET "+clusterPath, func(http.ResponseWriter, *http.Request) {}) // requireCluster decides the response.
 	private.Handle("PUT /v1/buckets/{name}/quota", handleJSON(s.setQuota))

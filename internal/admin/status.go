@@ -22,10 +22,13 @@ type Status struct {
 	Problems []string `json:"problems"`
 	// Findings groups the problems, the warnings and the failed components by cause, the most serious first.
 	Findings findingList `json:"findings"`
-	// LostObjects is nil unless an extent is unrecoverable or a node has diverged.
+	// LostObjects is nil unless an extent is unrecoverable, a node has diverged or a master key is missing.
 	LostObjects *LostObjects `json:"lost_objects,omitempty"`
 	// MasterKeyID is that of the key which encrypts new objects, if any.
-	MasterKeyID string `json:"master_key_id,omitempty"`
+	MasterKeyID string            `json:"master_key_id,omitempty"`
+	MasterKeys  []MasterKeyStatus `json:"master_keys,omitempty"`
+	// AreMasterKeyCountsIncomplete means that some shard has no recent count, so MasterKeys may lack uses and keys.
+	AreMasterKeyCountsIncomplete bool `json:"are_master_key_counts_incomplete,omitempty"`
 	// Warnings describe a configuration that tolerates fewer failures than its numbers of nodes and disks suggest, and wrong clocks.
 	Warnings             []string      `json:"warnings,omitempty"`
 	UnderReplicatedBytes uint64        `json:"under_replicated_bytes"`
@@ -109,7 +112,6 @@ func BuildStatus(reports *control.ReportsResponse) *Status {
 	status.addUnreachableNodes(reports)
 	status.addDisks()
 	status.addSharedDevices()
-	status.addMasterKeys(snapshot)
 	status.addClockSkew(reports)
 	if !coversAllKeys(snapshot.Shards) {
 		status.addProblem(causeNoLeader, "some keys belong to a new shard that has not had a leader yet")

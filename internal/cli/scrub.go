@@ -22,7 +22,7 @@ func newScrubCommand() *cobra.Command {
 		Short: "Verify every stored byte now, and repair what is damaged",
 		Long: "Read and verify every replica and the journal of all nodes, or of one node or zone, and wait for the\n" +
 			"result. The rate yields to client requests. The exit code is 1 if something could not be verified,\n" +
-			"or if the cluster knows of lost data.",
+			"or if the cluster knows of lost data or lacks a master key that is needed.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: connection.run(func(command *cobra.Command, client admin.Client, arguments []string) error {
 			results, err := client.Scrub(command.Context(), admin.ScrubRequest{Target: strings.Join(arguments, "")})
@@ -43,6 +43,9 @@ func newScrubCommand() *cobra.Command {
 }
 
 func checkScrubResults(results []admin.NodeScrub) error {
+	if len(results) > 0 && results[0].MasterKeyError != "" {
+		return fmt.Errorf("%s; see `tyto status`", results[0].MasterKeyError)
+	}
 	if slices.ContainsFunc(results, func(result admin.NodeScrub) bool {
 		return result.Failed > 0 || result.Error != "" || result.JournalError != ""
 	}) {

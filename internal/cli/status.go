@@ -47,9 +47,7 @@ func printStatus(output io.Writer, status *admin.Status) error {
 	table := newTable(output)
 	printFindings(output, status)
 	printLostObjects(output, status.LostObjects)
-	if status.MasterKeyID != "" {
-		fmt.Fprintf(table, "\nMaster key in use: %s\n", status.MasterKeyID)
-	}
+	printMasterKeys(table, status)
 	if capacity := status.Capacity; capacity.TotalBytes > 0 {
 		fmt.Fprintf(table, "\nCapacity of the data disks: %s, of which %s is free.\n", humanize.IBytes(capacity.TotalBytes), humanize.IBytes(capacity.AvailableBytes))
 	}
@@ -65,6 +63,31 @@ func printStatus(output io.Writer, status *admin.Status) error {
 			shard.LiveVoters, len(shard.Voters), humanize.IBytes(shard.SizeBytes), shard.StartKey)
 	}
 	return table.Flush()
+}
+
+func printMasterKeys(table io.Writer, status *admin.Status) {
+	if status.MasterKeyID != "" {
+		fmt.Fprintf(table, "\nMaster key in use: %s\n", status.MasterKeyID)
+	}
+	if len(status.MasterKeys) == 0 {
+		return
+	}
+	fmt.Fprintln(table, "\nMASTER KEY\tSTATE\tVERSIONS\tUPLOADS\tACCESS KEYS")
+	for _, key := range status.MasterKeys {
+		state := "only in files"
+		switch {
+		case key.IsMissing:
+			state = "missing"
+		case key.ID == status.MasterKeyID:
+			state = "in use"
+		case key.IsWrapped:
+			state = "wrapped"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\n", key.ID, state, key.Versions, key.Uploads, key.AccessKeys)
+	}
+	if status.AreMasterKeyCountsIncomplete {
+		fmt.Fprintln(table, "These counts are incomplete: a shard has no recent count, or a node is not upgraded.")
+	}
 }
 
 func printFindings(output io.Writer, status *admin.Status) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -55,7 +56,6 @@ func (c mapChanges) apply(clusterMap *topology.Map) error {
 			applyRegistration(clusterMap, registration)
 		}
 	}
-	activateMasterKey(clusterMap)
 	for _, shard := range c.shards {
 		updateDirectory(clusterMap, shard)
 	}
@@ -75,10 +75,10 @@ func (c mapChanges) apply(clusterMap *topology.Map) error {
 }
 
 // applyChange makes an operator's change. A request may arrive twice, after a failover.
-func applyChange(clusterMap *topology.Map, request *ChangeRequest) error {
+func applyChange(clusterMap *topology.Map, request *ChangeRequest, keyring *encryption.Keyring) error {
 	switch change := request.Change.(type) {
 	case *ChangeRequest_AddAccessKey:
-		return addAccessKey(clusterMap, change.AddAccessKey)
+		return addWrappedAccessKey(clusterMap, change.AddAccessKey, keyring)
 	case *ChangeRequest_SetGrants:
 		return setGrants(clusterMap, change.SetGrants)
 	case *ChangeRequest_RevokeAccessKey:
@@ -90,7 +90,6 @@ func applyChange(clusterMap *topology.Map, request *ChangeRequest) error {
 	case *ChangeRequest_UndrainNode:
 		return setDraining(clusterMap, change.UndrainNode, false)
 	case *ChangeRequest_RemoveNode:
-		defer activateMasterKey(clusterMap)
 		return removeNode(clusterMap, change.RemoveNode)
 	case *ChangeRequest_AnnounceDefaultEncryption:
 		clusterMap.DefaultEncryptionCount++

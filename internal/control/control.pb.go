@@ -40,6 +40,8 @@ type Registration struct {
 	// The node's disks still admit a build of an earlier protocol version.
 	IsUpgradePending bool     `protobuf:"varint,21,opt,name=is_upgrade_pending,json=isUpgradePending,proto3" json:"is_upgrade_pending,omitempty"`
 	MasterKeyIds     []uint64 `protobuf:"fixed64,48,rep,packed,name=master_key_ids,json=masterKeyIds,proto3" json:"master_key_ids,omitempty"`
+	// Those of master_key_ids that the node's file declares lost.
+	LostMasterKeyIds []uint64 `protobuf:"fixed64,49,rep,packed,name=lost_master_key_ids,json=lostMasterKeyIds,proto3" json:"lost_master_key_ids,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -147,6 +149,13 @@ func (x *Registration) GetIsUpgradePending() bool {
 func (x *Registration) GetMasterKeyIds() []uint64 {
 	if x != nil {
 		return x.MasterKeyIds
+	}
+	return nil
+}
+
+func (x *Registration) GetLostMasterKeyIds() []uint64 {
+	if x != nil {
+		return x.LostMasterKeyIds
 	}
 	return nil
 }
@@ -2104,7 +2113,7 @@ var File_internal_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_control_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/control/control.proto\x12\ftyto.control\x1a internal/topology/topology.proto\"\xfa\x02\n" +
+	"\x1einternal/control/control.proto\x12\ftyto.control\x1a internal/topology/topology.proto\"\xa9\x03\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -2118,7 +2127,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\anode_id\x18\b \x01(\rR\x06nodeId\x12)\n" +
 	"\x10protocol_version\x18\x14 \x01(\rR\x0fprotocolVersion\x12,\n" +
 	"\x12is_upgrade_pending\x18\x15 \x01(\bR\x10isUpgradePending\x12$\n" +
-	"\x0emaster_key_ids\x180 \x03(\x06R\fmasterKeyIds\"\xcf\x01\n" +
+	"\x0emaster_key_ids\x180 \x03(\x06R\fmasterKeyIds\x12-\n" +
+	"\x13lost_master_key_ids\x181 \x03(\x06R\x10lostMasterKeyIds\"\xcf\x01\n" +
 	"\n" +
 	"DiskReport\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x12\n" +

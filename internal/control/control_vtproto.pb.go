@@ -49,6 +49,11 @@ func (m *Registration) CloneVT() *Registration {
 		copy(tmpContainer, rhs)
 		r.MasterKeyIds = tmpContainer
 	}
+	if rhs := m.LostMasterKeyIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LostMasterKeyIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -826,6 +831,15 @@ func (this *Registration) EqualVT(that *Registration) bool {
 	}
 	for i, vx := range this.MasterKeyIds {
 		vy := that.MasterKeyIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.LostMasterKeyIds) != len(that.LostMasterKeyIds) {
+		return false
+	}
+	for i, vx := range this.LostMasterKeyIds {
+		vy := that.LostMasterKeyIds[i]
 		if vx != vy {
 			return false
 		}
@@ -1969,6 +1983,17 @@ func (m *Registration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LostMasterKeyIds) > 0 {
+		for iNdEx := len(m.LostMasterKeyIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LostMasterKeyIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LostMasterKeyIds)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x8a
 	}
 	if len(m.MasterKeyIds) > 0 {
 		for iNdEx := len(m.MasterKeyIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -4169,6 +4194,9 @@ func (m *Registration) SizeVT() (n int) {
 	if len(m.MasterKeyIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.MasterKeyIds)*8)) + len(m.MasterKeyIds)*8
 	}
+	if len(m.LostMasterKeyIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LostMasterKeyIds)*8)) + len(m.LostMasterKeyIds)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5353,6 +5381,58 @@ func (m *Registration) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MasterKeyIds", wireType)
+			}
+		case 49:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.LostMasterKeyIds = append(m.LostMasterKeyIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.LostMasterKeyIds) == 0 {
+					m.LostMasterKeyIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.LostMasterKeyIds = append(m.LostMasterKeyIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostMasterKeyIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -10725,6 +10805,58 @@ func (m *Registration) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MasterKeyIds", wireType)
+			}
+		case 49:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.LostMasterKeyIds = append(m.LostMasterKeyIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.LostMasterKeyIds) == 0 {
+					m.LostMasterKeyIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.LostMasterKeyIds = append(m.LostMasterKeyIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostMasterKeyIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
 	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
@@ -52,6 +53,10 @@ type Config struct {
 	VoterGracePeriod time.Duration
 	// EpochInterval is how often the extent allocation epoch advances.
 	EpochInterval time.Duration
+	// MasterKeys may be nil.
+	MasterKeys *encryption.Keyring
+	// ListUsedMasterKeys returns the sorted IDs of the keys that records are known to need. It makes no call.
+	ListUsedMasterKeys func() []uint64
 }
 
 // Controller does nothing unless the local replica leads the root shard. It changes the map only by
@@ -91,6 +96,7 @@ func NewController(config Config) *Controller {
 func (c *Controller) Run(ctx context.Context) {
 	// checkedVersion is that of the view when this controller last compared it with the stored map, or 0.
 	var checkedVersion uint64
+	var checkedMasterKeys []uint64
 	// Followers time the epoch too, or a change of the controller would start its interval again.
 	var epoch uint32
 	var epochStart clock.Instant
@@ -122,6 +128,9 @@ func (c *Controller) Run(ctx context.Context) {
 			}
 		}
 		c.mutex.Unlock()
+		if usedIDs := c.config.ListUsedMasterKeys(); !slices.Equal(usedIDs, checkedMasterKeys) {
+			checkedVersion, checkedMasterKeys = 0, usedIDs
+		}
 		hasNewIncarnation := c.config.View.GetIncarnation().Compare(snapshot.ClusterIncarnation) > 0
 		if term != 0 && (checkedVersion != snapshot.Version || !changes.isEmpty() || hasNewIncarnation) {
 			checkedVersion = snapshot.Version
@@ -205,11 +214,15 @@ func (c *Controller) tryUpdateMap(ctx context.Context, change func(*topology.Map
 		publishIncarnation(changed, adopted)
 	}
 	earlierKeys := slices.Clone(changed.AccessKeys)
-	if err := applyAndRecordMembership(changed, change); err != nil || base.Version == stored.getMapVersion() && changed.EqualVT(base) {
+	if err := applyAndRecordMembership(changed, change); err != nil {
 		return err
 	}
 	if hasRemovedOrChangedKey(earlierKeys, changed.AccessKeys) {
 		advanceRevocationVersion(changed, c.config.CappedClock.Wall())
+	}
+	updateMasterKeys(changed, c.config.MasterKeys, c.config.ListUsedMasterKeys())
+	if base.Version == stored.getMapVersion() && changed.EqualVT(base) {
+		return nil
 	}
 	changed.AdvanceVersion()
 	if err := stored.replaceMap(ctx, changed, view.Paginate(base)); err != nil {
@@ -346,7 +359,7 @@ func (c *Controller) handleChange(ctx context.Context, request *ChangeRequest) e
 		if request.GetAddAccessKey() != nil {
 			purgeExpiredKeys(clusterMap, c.config.CappedClock.Wall())
 		}
-		return applyChange(clusterMap, request)
+		return applyChange(clusterMap, request, c.config.MasterKeys)
 	})
 	version := c.config.View.Snapshot().Version
 	ctx, cancel := context.WithTimeout(ctx, downThreshold)

@@ -23,7 +23,6 @@ func buildInitialMap(registrations []*Registration, splitKeys [][]byte) (*topolo
 	for _, registration := range registrations {
 		applyRegistration(clusterMap, registration)
 	}
-	activateMasterKey(clusterMap)
 
 	zoneStores := map[string][]topology.StoreID{}
 	for _, node := range clusterMap.Nodes {
@@ -43,6 +42,7 @@ func buildInitialMap(registrations []*Registration, splitKeys [][]byte) (*topolo
 			topology.ZoneCount, topology.VotersPerZone, strings.Join(layout, ", "))
 	}
 
+	activateMasterKey(clusterMap, registrations[0].MasterKeyIds)
 	bounds := slices.Concat([][]byte{nil}, splitKeys, [][]byte{nil})
 	for index := range len(bounds) - 1 {
 		clusterMap.LastShardId++

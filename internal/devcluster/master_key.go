@@ -12,14 +12,6 @@ import (
 // GetMasterKeyPath returns the --master-key-file of every node. It is outside their disks.
 func (c *Cluster) GetMasterKeyPath() string { return filepath.Join(c.Directory, "master.key") }
 
-// listMasterKeySettings returns no environment variable for a running cluster of release 0.3, which has no master key until it is reopened.
-func (c *Cluster) listMasterKeySettings() []string {
-	if _, err := os.Stat(c.GetMasterKeyPath()); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return []string{"TYTO_MASTER_KEY_FILE=" + c.GetMasterKeyPath()}
-}
-
 // createMasterKey keeps an existing file. A new one is durable before any node can encrypt with it.
 func (c *Cluster) createMasterKey() error {
 	path := c.GetMasterKeyPath()

@@ -103,7 +103,8 @@ func (c *Cluster) startProcess(ctx context.Context, description *Description, no
 	threadCount := max(2, (runtime.GOMAXPROCS(0)*5/2+len(description.Nodes)-1)/len(description.Nodes))
 	// No load balancer needs the drain delay. An older release ignores these variables, but would refuse the flags.
 	auditSetting := "TYTO_AUDIT_LOG=" + c.GetAuditPath(node.Name)
-	command.Env = slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount), "TYTO_DRAIN_DELAY=0s", auditSetting}, c.listMasterKeySettings(), os.Environ())
+	keySetting := "TYTO_MASTER_KEY_FILE=" + c.GetMasterKeyPath()
+	command.Env = slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount), "TYTO_DRAIN_DELAY=0s", auditSetting, keySetting}, os.Environ())
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if c.isOwner() {
 		killWithParent(command.SysProcAttr)

@@ -78,7 +78,7 @@ func TestMasterKeyDerivesTheSameKeysConcurrently(t *testing.T) {
 	for range 4 {
 		workers.Go(func() {
 			for range 100 {
-				writeID, sealer := keyring.FindSecret(keyring.ListIDs()[0]).NewSealer()
+				writeID, sealer := keyring.FindSecret(keyring.ListIDs()[0], nil).NewSealer()
 				_, err := testSecret.NewOpener(writeID[:]).Open(nil, sealer.Seal([]byte("tyto")), 0)
 				assert.NoError(t, err)
 			}
@@ -103,11 +103,11 @@ func TestParseKeyring(t *testing.T) {
 	ids := keyring.ListIDs()
 	require.Len(t, ids, 3)
 	require.EqualValues(t, 0xab, ids[0])
-	require.Nil(t, keyring.FindSecret(ids[0]))
-	require.NotEqual(t, keyring.FindSecret(ids[1]), keyring.FindSecret(ids[2]))
+	require.Nil(t, keyring.FindSecret(ids[0], nil))
+	require.NotEqual(t, keyring.FindSecret(ids[1], nil), keyring.FindSecret(ids[2], nil))
 
 	for text, expected := range map[string]string{
-		"": "does not end with a key", first + "lost ab": "does not end with a key", "lost x\n" + first: "line 1: expected the 16",
+		"": "does not end with a key", first + "lost 00000000000000ab": "does not end with a key", "lost x\n" + first: "line 1: expected the 16",
 		first + first: "line 2: key", first + second[4:]: "line 2: expected 32 bytes",
 	} {
 		_, err := ParseKeyring(text)

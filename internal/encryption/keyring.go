@@ -22,10 +22,12 @@ const (
 	lostPrefix = "lost "
 )
 
-// Keyring has the master keys of a node. It is immutable, and nil has no keys.
+// Keyring has the master keys of a node. It is safe for concurrent use, and nil has no keys.
 type Keyring struct {
 	ids     []uint64
 	secrets map[uint64]*Secret
+	// unwrapped has each *Secret that is not in the file and that a cluster map has supplied, by ID.
+	unwrapped sync.Map
 }
 
 // GenerateKeyLine returns a line of a master key file with a new key.
@@ -37,6 +39,15 @@ func GenerateKeyLine() string {
 
 // FormatKeyID returns the form of a master key's ID that messages show.
 func FormatKeyID(id uint64) string { return fmt.Sprintf("%016x", id) }
+
+// ParseKeyID reverses FormatKeyID. Its error does not quote text, which may be a key.
+func ParseKeyID(text string) (uint64, error) {
+	id, err := strconv.ParseUint(text, 16, 64)
+	if err != nil || id == 0 {
+		return 0, errors.New("expected the 16 hexadecimal digits of a key ID")
+	}
+	return id, nil
+}
 
 // LoadKeyring is ParseKeyring for a file.
 func LoadKeyring(path string) (*Keyring, error) {
@@ -77,16 +88,15 @@ func ParseKeyring(text string) (*Keyring, error) {
 func (k *Keyring) addLine(line string) (err error) {
 	var id uint64
 	if text, isLost := strings.CutPrefix(line, lostPrefix); isLost {
-		if id, err = strconv.ParseUint(text, 16, 64); err != nil {
-			return errors.New("expected the 16 hexadecimal digits of a key ID after 'lost'")
+		if id, err = ParseKeyID(text); err != nil {
+			return fmt.Errorf("%w after 'lost'", err)
 		}
 	} else {
 		key, err := base64.StdEncoding.DecodeString(line)
-		secret := NewSecret(key)
+		secret := newMasterSecret(key)
 		if err != nil || secret == nil {
 			return fmt.Errorf("expected %d bytes in base64, as from 'openssl rand -base64 32'", SecretSize)
 		}
-		secret.macStates = new(sync.Pool)
 		mac := secret.deriveValue(labelKeyID, nil)
 		id = max(1, binary.BigEndian.Uint64(mac[:]))
 		k.secrets[id] = secret
@@ -106,10 +116,16 @@ func (k *Keyring) ListIDs() []uint64 {
 	return slices.Clone(k.ids)
 }
 
-// FindSecret returns nil if the key with id is absent or lost.
-func (k *Keyring) FindSecret(id uint64) *Secret {
-	if k == nil {
-		return nil
+// ListLostIDs returns those of ListIDs that the file declares lost.
+func (k *Keyring) ListLostIDs() []uint64 {
+	return slices.DeleteFunc(k.ListIDs(), func(id uint64) bool { return k.secrets[id] != nil })
+}
+
+// newMasterSecret is NewSecret for a key that serves many requests.
+func newMasterSecret(key []byte) *Secret {
+	secret := NewSecret(key)
+	if secret != nil {
+		secret.macStates = new(sync.Pool)
 	}
-	return k.secrets[id]
+	return secret
 }

@@ -47,6 +47,8 @@ const (
 	labelDataKey  = "tyto data key\x00"
 	labelVerifier = "tyto verifier\x00"
 	labelETag     = "tyto ETag\x00"
+	labelWrapping = "tyto wrapping\x00"
+	labelNonce    = "tyto nonce\x00"
 )
 
 func (s *Secret) deriveValue(label string, input []byte) [sha256.Size]byte {
@@ -74,7 +76,11 @@ func (s *Secret) NewSealer() (writeID [16]byte, _ *Cipher) {
 
 // NewOpener returns the cipher that opens the part with writeID.
 func (s *Secret) NewOpener(writeID []byte) *Cipher {
-	key := s.deriveValue(labelDataKey, writeID)
+	return &Cipher{aead: s.deriveAEAD(labelDataKey, writeID)}
+}
+
+func (s *Secret) deriveAEAD(label string, input []byte) cipher.AEAD {
+	key := s.deriveValue(label, input)
 	block, err := aes.NewCipher(key[:])
 	if err != nil {
 		panic("encryption: " + err.Error())
@@ -83,7 +89,7 @@ func (s *Secret) NewOpener(writeID []byte) *Cipher {
 	if err != nil {
 		panic("encryption: " + err.Error())
 	}
-	return &Cipher{aead: aead}
+	return aead
 }
 
 // A verifier is a random salt and a MAC of it, each of verifierHalfSize bytes.

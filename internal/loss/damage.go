@@ -156,7 +156,9 @@ func (s *search) findReferences(ctx context.Context, objectKey []byte, states ma
 				delete(unclaimed, frame)
 			}
 			if state := findWorstState(parts, states); state != "" {
-				objects = append(objects, Object{template.Bucket, template.Key, formatVersionID(version), role, state})
+				objects = append(objects, Object{
+					Bucket: template.Bucket, Key: template.Key, VersionID: formatVersionID(version), Role: role, State: state,
+				})
 			}
 		})
 	}
@@ -172,7 +174,7 @@ func (s *search) findReferences(ctx context.Context, objectKey []byte, states ma
 	})
 	for _, owner := range owners {
 		if state := findWorstState(owner.Parts, unclaimed); state != "" {
-			objects = append(objects, Object{template.Bucket, template.Key, "", RoleUpload, state})
+			objects = append(objects, Object{Bucket: template.Bucket, Key: template.Key, Role: RoleUpload, State: state})
 		}
 	}
 	return objects, err

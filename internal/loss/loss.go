@@ -1,4 +1,4 @@
-// Package loss names the objects whose bytes are lost, and those that only diverged replicas hold. A search reads
+// Package loss names the objects whose bytes or master key are lost, and those that only diverged replicas hold. A search reads
 // every record, so it runs only on request. It changes nothing, and no decision of the cluster depends on it.
 package loss
 
@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
@@ -31,6 +32,10 @@ const (
 	StateUnverified State = "unverified"
 	// StateDiverged means that a diverged replica has a version, and the cluster has an older one or none.
 	StateDiverged State = "diverged"
+	// StateNoKey means that no node that is up has the master key.
+	StateNoKey State = "no-key"
+	// StateEncrypted means that the object needs the master key that the search has asked for. It may be readable.
+	StateEncrypted State = "encrypted"
 )
 
 // Role is the relation of an Object to its key.
@@ -52,6 +57,9 @@ type Object struct {
 	VersionID string `json:"version_id,omitempty"`
 	Role      Role   `json:"role"`
 	State     State  `json:"state"`
+	// MasterKeyID and, for an upload, UploadID are set only with StateNoKey and StateEncrypted.
+	MasterKeyID string `json:"master_key_id,omitempty"`
+	UploadID    string `json:"upload_id,omitempty"`
 }
 
 // Scope is what a status has reported.
@@ -59,10 +67,17 @@ type Scope struct {
 	UnrecoverableExtentCount uint64
 	// DivergedNodes is sorted.
 	DivergedNodes []topology.NodeID
+	// MissingMasterKeys has sorted IDs.
+	MissingMasterKeys []uint64
 }
 
 // IsEmpty reports whether nothing is lost.
-func (s Scope) IsEmpty() bool { return s.UnrecoverableExtentCount == 0 && len(s.DivergedNodes) == 0 }
+func (s Scope) IsEmpty() bool { return s.isEqual(Scope{}) }
+
+func (s Scope) isEqual(other Scope) bool {
+	return s.UnrecoverableExtentCount == other.UnrecoverableExtentCount && slices.Equal(s.DivergedNodes, other.DivergedNodes) &&
+		slices.Equal(s.MissingMasterKeys, other.MissingMasterKeys)
+}
 
 // Searcher is safe for concurrent use.
 type Searcher struct {
@@ -74,8 +89,8 @@ type Searcher struct {
 	ListUnrecoverableExtents func(context.Context) (map[uint64]bool, error)
 }
 
-// Search passes each lost object to visit, first those that lack bytes and then the diverged ones, each in the order of the
-// shards' keys. With an error, the objects that it has visited are lost, and others may be.
+// Search passes each lost object to visit, those that lack bytes, the diverged ones and those that lack a master key, each in the
+// order of the shards' keys. With an error, the objects that it has visited are lost, and others may be.
 func (s *Searcher) Search(ctx context.Context, scope Scope, visit func(Object)) error {
 	if scope.IsEmpty() {
 		return nil
@@ -83,18 +98,35 @@ func (s *Searcher) Search(ctx context.Context, scope Scope, visit func(Object)) 
 	if !s.View.Snapshot().Supports(topology.FeatureLossSearch) {
 		return errors.New("lost objects can be named only once every node is upgraded")
 	}
-	buckets, err := callWithTimeout(ctx, s.Metadata.ListBuckets)
+	current, err := s.startSearch(ctx, visit)
 	if err != nil {
-		return fmt.Errorf("list the buckets: %w", err)
-	}
-	current := &search{Searcher: s, visit: visit, bucketNames: make(map[uint64]string)}
-	for _, bucket := range buckets {
-		current.bucketNames[bucket.Id] = bucket.Name
+		return err
 	}
 	if scope.UnrecoverableExtentCount > 0 {
 		err = current.findDamagedObjects(ctx)
 	}
-	return errors.Join(err, current.findDivergedObjects(ctx, scope.DivergedNodes))
+	return errors.Join(err, current.findDivergedObjects(ctx, scope.DivergedNodes), current.findMasterKeyUses(ctx, scope.MissingMasterKeys, StateNoKey))
+}
+
+// SearchMasterKey passes each version and upload that needs the master key with id to visit.
+func (s *Searcher) SearchMasterKey(ctx context.Context, id uint64, visit func(Object)) error {
+	current, err := s.startSearch(ctx, visit)
+	if err != nil {
+		return err
+	}
+	return current.findMasterKeyUses(ctx, []uint64{id}, StateEncrypted)
+}
+
+func (s *Searcher) startSearch(ctx context.Context, visit func(Object)) (*search, error) {
+	buckets, err := callWithTimeout(ctx, s.Metadata.ListBuckets)
+	if err != nil {
+		return nil, fmt.Errorf("list the buckets: %w", err)
+	}
+	started := &search{Searcher: s, visit: visit, bucketNames: make(map[uint64]string)}
+	for _, bucket := range buckets {
+		started.bucketNames[bucket.Id] = bucket.Name
+	}
+	return started, nil
 }
 
 // search is the state of one call of Search.

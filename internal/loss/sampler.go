@@ -70,7 +70,7 @@ func (s *Sampler) requestSample(scope Scope) (_ *Sample, isFirst bool) {
 		}
 		return nil, false
 	}
-	isSameScope := scope.UnrecoverableExtentCount == s.sampledScope.UnrecoverableExtentCount && slices.Equal(scope.DivergedNodes, s.sampledScope.DivergedNodes)
+	isSameScope := scope.isEqual(s.sampledScope)
 	if s.cancel == nil && (s.sample == nil || !isSameScope || time.Now().After(s.expiry)) {
 		flow.Notify(s.signal)
 	}

@@ -73,6 +73,9 @@ const (
 	// Uses extent_ids, end_key and limit. Returns resume_key, and parts with only their write IDs and their segments in those
 	// extents. rows has the routing key of each part, or no key if it is that of the previous one. It needs topology.FeatureLossSearch.
 	Query_QUERY_SEGMENT_OWNERS Query = 40
+	// Uses master_key_ids, end_key and limit. Returns resume_key, and rows with the routing key and the Object, without parts and
+	// attributes, of each version that needs one of those keys. An upload is an Object without a write_id. It needs topology.FeatureWrappedKeys.
+	Query_QUERY_MASTER_KEY_USES Query = 48
 )
 
 // Enum value maps for Query.
@@ -98,6 +101,7 @@ var (
 		32: "QUERY_VERSION",
 		33: "QUERY_VERSION_PAGE",
 		40: "QUERY_SEGMENT_OWNERS",
+		48: "QUERY_MASTER_KEY_USES",
 	}
 	Query_value = map[string]int32{
 		"QUERY_UNSPECIFIED":        0,
@@ -120,6 +124,7 @@ var (
 		"QUERY_VERSION":            32,
 		"QUERY_VERSION_PAGE":       33,
 		"QUERY_SEGMENT_OWNERS":     40,
+		"QUERY_MASTER_KEY_USES":    48,
 	}
 )
 
@@ -396,10 +401,11 @@ type ReadRequest struct {
 	// The gateway cannot verify a lease of this node.
 	NeedsQuorum bool `protobuf:"varint,20,opt,name=needs_quorum,json=needsQuorum,proto3" json:"needs_quorum,omitempty"`
 	// A follower may answer. Only for QUERY_OBJECT_PAGE.
-	AllowsFollower bool   `protobuf:"varint,21,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`
-	RequestId      []byte `protobuf:"bytes,25,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	VersionId      []byte `protobuf:"bytes,32,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
-	ContentId      []byte `protobuf:"bytes,33,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	AllowsFollower bool     `protobuf:"varint,21,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`
+	RequestId      []byte   `protobuf:"bytes,25,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	VersionId      []byte   `protobuf:"bytes,32,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	ContentId      []byte   `protobuf:"bytes,33,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	MasterKeyIds   []uint64 `protobuf:"fixed64,48,rep,packed,name=master_key_ids,json=masterKeyIds,proto3" json:"master_key_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -591,6 +597,13 @@ func (x *ReadRequest) GetVersionId() []byte {
 func (x *ReadRequest) GetContentId() []byte {
 	if x != nil {
 		return x.ContentId
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetMasterKeyIds() []uint64 {
+	if x != nil {
+		return x.MasterKeyIds
 	}
 	return nil
 }
@@ -911,7 +924,7 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x12invited_write_rate\x18\x1e \x01(\rR\x10invitedWriteRate\"D\n" +
 	"\rShardRebuilds\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12!\n" +
-	"\fhistory_hash\x18\x02 \x01(\x06R\vhistoryHash\"\xf7\x05\n" +
+	"\fhistory_hash\x18\x02 \x01(\x06R\vhistoryHash\"\x9d\x06\n" +
 	"\vReadRequest\x12*\n" +
 	"\x05query\x18\x01 \x01(\x0e2\x14.tyto.metadata.QueryR\x05query\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12+\n" +
@@ -942,7 +955,8 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18  \x01(\fR\tversionId\x12\x1d\n" +
 	"\n" +
-	"content_id\x18! \x01(\fR\tcontentIdJ\x04\b\x1e\x10\x1f\"g\n" +
+	"content_id\x18! \x01(\fR\tcontentId\x12$\n" +
+	"\x0emaster_key_ids\x180 \x03(\x06R\fmasterKeyIdsJ\x04\b\x1e\x10\x1f\"g\n" +
 	"\n" +
 	"FrameQuery\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
@@ -979,7 +993,7 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value*\xdc\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value*\xf7\x03\n" +
 	"\x05Query\x12\x15\n" +
 	"\x11QUERY_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16QUERY_REVOCATION_FLOOR\x10\x0f\x12\r\n" +
@@ -1001,7 +1015,8 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x14QUERY_REQUEST_RESULT\x10\x10\x12\x11\n" +
 	"\rQUERY_VERSION\x10 \x12\x16\n" +
 	"\x12QUERY_VERSION_PAGE\x10!\x12\x18\n" +
-	"\x14QUERY_SEGMENT_OWNERS\x10(B.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
+	"\x14QUERY_SEGMENT_OWNERS\x10(\x12\x19\n" +
+	"\x15QUERY_MASTER_KEY_USES\x100B.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_service_proto_rawDescOnce sync.Once

@@ -174,6 +174,11 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 		copy(tmpBytes, rhs)
 		r.ContentId = tmpBytes
 	}
+	if rhs := m.MasterKeyIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MasterKeyIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -527,6 +532,15 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 	}
 	if string(this.ContentId) != string(that.ContentId) {
 		return false
+	}
+	if len(this.MasterKeyIds) != len(that.MasterKeyIds) {
+		return false
+	}
+	for i, vx := range this.MasterKeyIds {
+		vy := that.MasterKeyIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -985,6 +999,17 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MasterKeyIds) > 0 {
+		for iNdEx := len(m.MasterKeyIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MasterKeyIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MasterKeyIds)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x82
 	}
 	if len(m.ContentId) > 0 {
 		i -= len(m.ContentId)
@@ -1666,6 +1691,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	l = len(m.ContentId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.MasterKeyIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.MasterKeyIds)*8)) + len(m.MasterKeyIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2994,6 +3022,58 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				m.ContentId = []byte{}
 			}
 			iNdEx = postIndex
+		case 48:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MasterKeyIds = append(m.MasterKeyIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MasterKeyIds) == 0 {
+					m.MasterKeyIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MasterKeyIds = append(m.MasterKeyIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MasterKeyIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5275,6 +5355,58 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ContentId = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 48:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MasterKeyIds = append(m.MasterKeyIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MasterKeyIds) == 0 {
+					m.MasterKeyIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MasterKeyIds = append(m.MasterKeyIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MasterKeyIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

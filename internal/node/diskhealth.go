@@ -31,7 +31,8 @@ func (n *Node) buildRegistration() *control.Registration {
 	registration := &control.Registration{
 		ClusterId: n.identity.clusterID, Name: n.identity.name, Zone: n.config.Zone,
 		Address: n.transport.Address(), Incarnation: n.incarnation, ProtocolVersion: topology.ProtocolVersion,
-		StoreNonce: n.stores.GetRegisteredNonce(), MasterKeyIds: n.config.MasterKeys.ListIDs(),
+		StoreNonce:   n.stores.GetRegisteredNonce(),
+		MasterKeyIds: n.config.MasterKeys.ListIDs(), LostMasterKeyIds: n.config.MasterKeys.ListLostIDs(),
 	}
 	for _, dataDisk := range n.dataDisks {
 		if dataDisk.label.Label == "" {

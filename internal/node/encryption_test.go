@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -52,7 +53,7 @@ func (c *testCluster) restartWithKeys(text string, names ...string) (status *adm
 	}
 	c.waitUntil(func() error {
 		for _, observer := range c.nodes {
-			if err := observer.CheckReady(); err != nil {
+			if err := observer.CheckReady(); err != nil && !errors.As(err, new(encryption.MissingKeyError)) {
 				return err
 			}
 			for _, name := range names {
@@ -172,7 +173,7 @@ func TestKnownIssueStoppedClockLeavesPlaintextUnderAMissedDefault(t *testing.T) 
 func TestMasterKeyIsUsedOnlyOnceEveryNodeHasIt(t *testing.T) {
 	runWithMasterKey(t, func(t *testing.T, cluster *testCluster, firstKey string) {
 		secondKey, wrongKey := encryption.GenerateKeyLine(), encryption.GenerateKeyLine()
-		formatID := func(line string) string { return encryption.FormatKeyID(parseKeyring(t, line).ListIDs()[0]) }
+		formatID := func(line string) string { return formatKeyID(t, line) }
 		write := func(name, key string) { cluster.waitUntil(func() error { return cluster.putContent(name, key, key) }) }
 		requireContent := func(name, key, expected string) {
 			cluster.waitUntil(func() error {
@@ -205,14 +206,8 @@ func TestMasterKeyIsUsedOnlyOnceEveryNodeHasIt(t *testing.T) {
 		require.Equal(t, formatID(secondKey), cluster.restartWithKeys(firstKey+secondKey, "c2").MasterKeyID)
 		write("a1", "object-4")
 		requireContent("c2", "object-1", "object-1")
-		cluster.waitUntil(func() error {
-			source := object.CopySource{Bucket: "bucket", Key: "object-2"}
-			_, err := cluster.getObjects("a1").CopyObject(t.Context(), object.CopyInput{Source: source, Bucket: "bucket", Key: "object-2", Encryption: object.Encryption{UsesMasterKey: true}})
-			return err
-		})
-		cluster.restartWithKeys(secondKey, "c2")
-		requireContent("c2", "object-4", "object-4")
-		requireContent("c2", "object-2", "object-2")
-		requireContent("c2", "object-3", lacksFirstKey)
+		cluster.restartWithKeys(firstKey, "c2")
+		requireContent("c2", "object-3", "object-3")
+		requireContent("c2", "object-4", "lacks the master key "+formatID(secondKey))
 	})
 }

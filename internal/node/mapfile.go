@@ -125,9 +125,16 @@ type mapCopy struct {
 	deltaBytes int
 }
 
-// updateMapCopy writes a new base once the deltas have cost as much as one. A map that completes an upgrade is a base too.
+// hasRewrappedSecrets reports whether base has secrets in clear text, or under a master key, of which next has none.
+func hasRewrappedSecrets(base, next *topology.Map) bool {
+	nextCounts := next.CountAccessKeys()
+	return slices.ContainsFunc(base.AccessKeys, func(key *topology.AccessKey) bool { return nextCounts[key.MasterKeyId] == 0 })
+}
+
+// updateMapCopy writes a new base once the deltas have cost as much as one. A map that completes an upgrade is a base too,
+// and so is one that wraps the secrets anew.
 func (n *Node) updateMapCopy(target *nodeDisk, saved mapCopy, next *topology.Map) mapCopy {
-	if saved.base != nil && getSavedFormatVersion(saved.base) == getSavedFormatVersion(next) {
+	if saved.base != nil && getSavedFormatVersion(saved.base) == getSavedFormatVersion(next) && !hasRewrappedSecrets(saved.base, next) {
 		delta := topology.ComputeDelta(saved.base, next)
 		if saved.deltaBytes += max(delta.SizeVT(), disk.Alignment); saved.deltaBytes < next.SizeVT() {
 			n.saveMapFile(target, mapDeltaFileName, delta)

@@ -161,6 +161,7 @@ func (s *services) startControl(joiner *control.Joiner) {
 	controlConfig := control.Config{
 		Transport: n.transport, View: view, KeyLease: s.keyLease, Metadata: s.metadataClient, Clock: config.Clock, Logger: logger,
 		CappedClock: s.cappedClock, GetStore: n.GetStore, VoterGracePeriod: config.VoterGracePeriod, EpochInterval: config.EpochInterval,
+		MasterKeys: config.MasterKeys, ListUsedMasterKeys: s.usage.ListUsedMasterKeys,
 	}
 	s.controlClient = control.NewClient(n.transport, view, s.metadataClient)
 	s.agent = control.NewAgent(controlConfig, s.controlClient, s.describeNode)
@@ -237,6 +238,9 @@ func (s *services) describeNode() *control.HeartbeatRequest {
 func (s *services) checkReady() error {
 	if !s.keyLease.IsValid() {
 		return access.ErrKeysUnconfirmed
+	}
+	if err := s.checkMasterKey(); err != nil {
+		return err
 	}
 	if s.hasBeenReady.Load() {
 		return nil

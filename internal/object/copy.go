@@ -22,6 +22,11 @@ func (s *Service) CopyObject(ctx context.Context, input CopyInput) (output Write
 	if err := s.validateNewObject(input.Key, input.Headers, input.Tags); err != nil {
 		return WriteOutput{}, err
 	}
+	if id := s.metadata.GetClusterMap().MasterKeyId; input.isSelfCopy() && input.Encryption.UsesMasterKey && id != 0 {
+		if err := s.checkReencryption(id); err != nil {
+			return WriteOutput{}, err
+		}
+	}
 	openContext, cancel := s.deadlines.limit(ctx)
 	defer cancel()
 	conditions := s.getCopyConditions(&input)
@@ -176,6 +181,11 @@ func (s *Service) UploadPartCopy(ctx context.Context, input CopyPartInput) (Writ
 	target, err := s.openPartDestination(openContext, input.UploadName, input.PartNumber, input.Encryption)
 	if err != nil {
 		return WriteOutput{}, err
+	}
+	if id := target.uploadKey.stored.GetMasterKeyId(); id != 0 && input.Source.Bucket == input.Bucket && input.Source.Key == input.Key {
+		if err := s.checkReencryption(id); err != nil {
+			return WriteOutput{}, err
+		}
 	}
 	source, err := s.openCopySource(ctx, openContext, input.Source, input.Range)
 	if err != nil {

@@ -100,6 +100,19 @@ func (s *Service) getActiveMasterKey(isKnownToExist bool) (writeKey, error) {
 	return writeKey{secret, stored}, err
 }
 
+// checkReencryption refuses a copy of an object onto itself whose result, under the master key with id, would not have the newest key.
+func (s *Service) checkReencryption(id uint64) error {
+	clusterMap := s.metadata.GetClusterMap()
+	// The node's own registration may not have reached its map yet.
+	if clusterMap.FindProposedMasterKey(s.masterKeys.ListIDs()) != 0 || len(clusterMap.ListProposedMasterKeys()) > 0 {
+		return ErrUnavailable.withMessage("A rotation of the master key is pending, so the copy would not get the new key; see 'tyto status'.")
+	}
+	if id != clusterMap.MasterKeyId {
+		return ErrUnavailable.withMessage("The master key %s has been replaced since the copy began. Start it again.", encryption.FormatKeyID(id))
+	}
+	return nil
+}
+
 // checkCustomerKey succeeds if key, which may be nil, is exactly the customer's key that stored requires.
 func checkCustomerKey(stored *metadata.Encryption, key *encryption.Secret) error {
 	switch isRequired := getEncryptionMode(stored) == EncryptionCustomerKey; {
@@ -118,7 +131,7 @@ func (s *Service) findSecret(stored *metadata.Encryption, customerKey *encryptio
 	if getEncryptionMode(stored) != EncryptionMasterKey {
 		return customerKey, nil
 	}
-	secret := s.masterKeys.FindSecret(stored.MasterKeyId)
+	secret := s.masterKeys.FindSecret(stored.MasterKeyId, s.metadata.GetClusterMap().Map)
 	if secret == nil {
 		// Another node may have it, so the client should retry.
 		return nil, ErrUnavailable.withMessage("The --master-key-file of this node lacks the master key %s.", encryption.FormatKeyID(stored.MasterKeyId))

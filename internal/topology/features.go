@@ -51,6 +51,8 @@ const (
 	FeatureStorageClasses
 	// FeatureLossSearch is the requests that name lost objects.
 	FeatureLossSearch
+	// FeatureWrappedKeys is Map.wrapped_master_keys, AccessKey.master_key_id, and the counts and listings of the uses of master keys.
+	FeatureWrappedKeys
 	featureCount
 )
 
@@ -74,6 +76,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureEncryption:          4,
 	FeatureLossSearch:          4,
 	FeatureStorageClasses:      4,
+	FeatureWrappedKeys:         5,
 }
 
 // GetVersion returns the first protocol version that has the feature.

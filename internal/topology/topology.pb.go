@@ -111,12 +111,14 @@ type Map struct {
 	RevokedAccessKeys []string `protobuf:"bytes,32,rep,name=revoked_access_keys,json=revokedAccessKeys,proto3" json:"revoked_access_keys,omitempty"`
 	// Increases with every revocation and change of grants. A shard refuses requests that were authenticated with a lower one than its floor.
 	RevocationVersion uint64 `protobuf:"varint,40,opt,name=revocation_version,json=revocationVersion,proto3" json:"revocation_version,omitempty"`
-	// The ID of the master key that encrypts new objects, or 0 if there has never been one. The map has no master key itself.
+	// The ID of the master key that encrypts new objects, or 0 if there has never been one.
 	MasterKeyId uint64 `protobuf:"fixed64,48,opt,name=master_key_id,json=masterKeyId,proto3" json:"master_key_id,omitempty"`
 	// Increases after each change of a bucket's default encryption.
 	DefaultEncryptionCount uint64 `protobuf:"varint,49,opt,name=default_encryption_count,json=defaultEncryptionCount,proto3" json:"default_encryption_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The master keys that a rotation has replaced. No entry is ever removed.
+	WrappedMasterKeys []*WrappedMasterKey `protobuf:"bytes,50,rep,name=wrapped_master_keys,json=wrappedMasterKeys,proto3" json:"wrapped_master_keys,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Map) Reset() {
@@ -303,6 +305,74 @@ func (x *Map) GetDefaultEncryptionCount() uint64 {
 	return 0
 }
 
+func (x *Map) GetWrappedMasterKeys() []*WrappedMasterKey {
+	if x != nil {
+		return x.WrappedMasterKeys
+	}
+	return nil
+}
+
+// WrappedMasterKey is a master key, encrypted with one that succeeds it.
+type WrappedMasterKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	WrappingKeyId uint64                 `protobuf:"fixed64,2,opt,name=wrapping_key_id,json=wrappingKeyId,proto3" json:"wrapping_key_id,omitempty"`
+	Ciphertext    string                 `protobuf:"bytes,3,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WrappedMasterKey) Reset() {
+	*x = WrappedMasterKey{}
+	mi := &file_internal_topology_topology_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WrappedMasterKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WrappedMasterKey) ProtoMessage() {}
+
+func (x *WrappedMasterKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_topology_topology_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WrappedMasterKey.ProtoReflect.Descriptor instead.
+func (*WrappedMasterKey) Descriptor() ([]byte, []int) {
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WrappedMasterKey) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *WrappedMasterKey) GetWrappingKeyId() uint64 {
+	if x != nil {
+		return x.WrappingKeyId
+	}
+	return 0
+}
+
+func (x *WrappedMasterKey) GetCiphertext() string {
+	if x != nil {
+		return x.Ciphertext
+	}
+	return ""
+}
+
 // IncarnationID identifies a cluster incarnation. An unset ID is incarnation 0.
 type IncarnationID struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -317,7 +387,7 @@ type IncarnationID struct {
 
 func (x *IncarnationID) Reset() {
 	*x = IncarnationID{}
-	mi := &file_internal_topology_topology_proto_msgTypes[1]
+	mi := &file_internal_topology_topology_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +399,7 @@ func (x *IncarnationID) String() string {
 func (*IncarnationID) ProtoMessage() {}
 
 func (x *IncarnationID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[1]
+	mi := &file_internal_topology_topology_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +412,7 @@ func (x *IncarnationID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationID.ProtoReflect.Descriptor instead.
 func (*IncarnationID) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{1}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *IncarnationID) GetNumber() uint64 {
@@ -381,7 +451,7 @@ type ClusterIncarnation struct {
 
 func (x *ClusterIncarnation) Reset() {
 	*x = ClusterIncarnation{}
-	mi := &file_internal_topology_topology_proto_msgTypes[2]
+	mi := &file_internal_topology_topology_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +463,7 @@ func (x *ClusterIncarnation) String() string {
 func (*ClusterIncarnation) ProtoMessage() {}
 
 func (x *ClusterIncarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[2]
+	mi := &file_internal_topology_topology_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +476,7 @@ func (x *ClusterIncarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterIncarnation.ProtoReflect.Descriptor instead.
 func (*ClusterIncarnation) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{2}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClusterIncarnation) GetId() *IncarnationID {
@@ -452,7 +522,7 @@ type DeletionHold struct {
 
 func (x *DeletionHold) Reset() {
 	*x = DeletionHold{}
-	mi := &file_internal_topology_topology_proto_msgTypes[3]
+	mi := &file_internal_topology_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +534,7 @@ func (x *DeletionHold) String() string {
 func (*DeletionHold) ProtoMessage() {}
 
 func (x *DeletionHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[3]
+	mi := &file_internal_topology_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +547,7 @@ func (x *DeletionHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionHold.ProtoReflect.Descriptor instead.
 func (*DeletionHold) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{3}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DeletionHold) GetEpoch() uint32 {
@@ -516,7 +586,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_topology_topology_proto_msgTypes[4]
+	mi := &file_internal_topology_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +598,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[4]
+	mi := &file_internal_topology_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +611,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{4}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Membership) GetLastVersion() uint64 {
@@ -574,7 +644,7 @@ type ZoneMembership struct {
 
 func (x *ZoneMembership) Reset() {
 	*x = ZoneMembership{}
-	mi := &file_internal_topology_topology_proto_msgTypes[5]
+	mi := &file_internal_topology_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +656,7 @@ func (x *ZoneMembership) String() string {
 func (*ZoneMembership) ProtoMessage() {}
 
 func (x *ZoneMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[5]
+	mi := &file_internal_topology_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +669,7 @@ func (x *ZoneMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneMembership.ProtoReflect.Descriptor instead.
 func (*ZoneMembership) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{5}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ZoneMembership) GetStorageNodes() []uint32 {
@@ -624,7 +694,7 @@ type MapDelta struct {
 
 func (x *MapDelta) Reset() {
 	*x = MapDelta{}
-	mi := &file_internal_topology_topology_proto_msgTypes[6]
+	mi := &file_internal_topology_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +706,7 @@ func (x *MapDelta) String() string {
 func (*MapDelta) ProtoMessage() {}
 
 func (x *MapDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[6]
+	mi := &file_internal_topology_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +719,7 @@ func (x *MapDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapDelta.ProtoReflect.Descriptor instead.
 func (*MapDelta) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{6}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MapDelta) GetBaseVersion() uint64 {
@@ -700,7 +770,7 @@ type MapManifest struct {
 
 func (x *MapManifest) Reset() {
 	*x = MapManifest{}
-	mi := &file_internal_topology_topology_proto_msgTypes[7]
+	mi := &file_internal_topology_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +782,7 @@ func (x *MapManifest) String() string {
 func (*MapManifest) ProtoMessage() {}
 
 func (x *MapManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[7]
+	mi := &file_internal_topology_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +795,7 @@ func (x *MapManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapManifest.ProtoReflect.Descriptor instead.
 func (*MapManifest) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{7}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MapManifest) GetHeader() *Map {
@@ -770,7 +840,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_topology_topology_proto_msgTypes[8]
+	mi := &file_internal_topology_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +852,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[8]
+	mi := &file_internal_topology_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +865,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{8}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Node) GetId() uint32 {
@@ -894,7 +964,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_internal_topology_topology_proto_msgTypes[9]
+	mi := &file_internal_topology_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +976,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[9]
+	mi := &file_internal_topology_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +989,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{9}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Disk) GetId() uint32 {
@@ -990,7 +1060,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_topology_topology_proto_msgTypes[10]
+	mi := &file_internal_topology_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1072,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[10]
+	mi := &file_internal_topology_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1085,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{10}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -1061,22 +1131,25 @@ func (x *Shard) GetLearners() []uint64 {
 }
 
 type AccessKey struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Id                 string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Secret             string                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
-	Name               string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	CreatedUnixSeconds int64                  `protobuf:"varint,4,opt,name=created_unix_seconds,json=createdUnixSeconds,proto3" json:"created_unix_seconds,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The ciphertext, unless master_key_id is 0. It is never empty, so a build that ignores master_key_id accepts no empty secret.
+	Secret             string `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
+	Name               string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	CreatedUnixSeconds int64  `protobuf:"varint,4,opt,name=created_unix_seconds,json=createdUnixSeconds,proto3" json:"created_unix_seconds,omitempty"`
 	// A key without grants is unrestricted.
 	Grants []*Grant `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
 	// 0 means never.
 	ExpiresUnixSeconds int64 `protobuf:"varint,6,opt,name=expires_unix_seconds,json=expiresUnixSeconds,proto3" json:"expires_unix_seconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The master key that wraps secret, or 0.
+	MasterKeyId   uint64 `protobuf:"fixed64,48,opt,name=master_key_id,json=masterKeyId,proto3" json:"master_key_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_topology_topology_proto_msgTypes[11]
+	mi := &file_internal_topology_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1161,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[11]
+	mi := &file_internal_topology_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1174,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{11}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AccessKey) GetId() string {
@@ -1146,6 +1219,13 @@ func (x *AccessKey) GetExpiresUnixSeconds() int64 {
 	return 0
 }
 
+func (x *AccessKey) GetMasterKeyId() uint64 {
+	if x != nil {
+		return x.MasterKeyId
+	}
+	return 0
+}
+
 // Grant permits access to the keys of one bucket that start with a prefix.
 type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1161,7 +1241,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_topology_topology_proto_msgTypes[12]
+	mi := &file_internal_topology_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1253,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[12]
+	mi := &file_internal_topology_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1266,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{12}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Grant) GetBucket() string {
@@ -1230,7 +1310,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_internal_topology_topology_proto_msgTypes[13]
+	mi := &file_internal_topology_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1322,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[13]
+	mi := &file_internal_topology_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1335,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{13}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Liveness) GetDownMilliseconds() map[uint32]int64 {
@@ -1276,7 +1356,7 @@ var File_internal_topology_topology_proto protoreflect.FileDescriptor
 
 const file_internal_topology_topology_proto_rawDesc = "" +
 	"\n" +
-	" internal/topology/topology.proto\x12\rtyto.topology\"\x88\b\n" +
+	" internal/topology/topology.proto\x12\rtyto.topology\"\xd9\b\n" +
 	"\x03Map\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1304,7 +1384,14 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\x13revoked_access_keys\x18  \x03(\tR\x11revokedAccessKeys\x12-\n" +
 	"\x12revocation_version\x18( \x01(\x04R\x11revocationVersion\x12\"\n" +
 	"\rmaster_key_id\x180 \x01(\x06R\vmasterKeyId\x128\n" +
-	"\x18default_encryption_count\x181 \x01(\x04R\x16defaultEncryptionCount\"s\n" +
+	"\x18default_encryption_count\x181 \x01(\x04R\x16defaultEncryptionCount\x12O\n" +
+	"\x13wrapped_master_keys\x182 \x03(\v2\x1f.tyto.topology.WrappedMasterKeyR\x11wrappedMasterKeys\"j\n" +
+	"\x10WrappedMasterKey\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
+	"\x0fwrapping_key_id\x18\x02 \x01(\x06R\rwrappingKeyId\x12\x1e\n" +
+	"\n" +
+	"ciphertext\x18\x03 \x01(\tR\n" +
+	"ciphertext\"s\n" +
 	"\rIncarnationID\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x124\n" +
 	"\x16wall_unix_milliseconds\x18\x02 \x01(\x03R\x14wallUnixMilliseconds\x12\x14\n" +
@@ -1366,14 +1453,15 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x04R\x06voters\x12\x1a\n" +
-	"\blearners\x18\x06 \x03(\x04R\blearners\"\xd9\x01\n" +
+	"\blearners\x18\x06 \x03(\x04R\blearners\"\xfd\x01\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x120\n" +
 	"\x14created_unix_seconds\x18\x04 \x01(\x03R\x12createdUnixSeconds\x12,\n" +
 	"\x06grants\x18\x05 \x03(\v2\x14.tyto.topology.GrantR\x06grants\x120\n" +
-	"\x14expires_unix_seconds\x18\x06 \x01(\x03R\x12expiresUnixSeconds\"r\n" +
+	"\x14expires_unix_seconds\x18\x06 \x01(\x03R\x12expiresUnixSeconds\x12\"\n" +
+	"\rmaster_key_id\x180 \x01(\x06R\vmasterKeyId\"r\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1a\n" +
@@ -1407,50 +1495,52 @@ func file_internal_topology_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_topology_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_topology_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_topology_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_topology_topology_proto_goTypes = []any{
 	(DiskState)(0),             // 0: tyto.topology.DiskState
 	(*Map)(nil),                // 1: tyto.topology.Map
-	(*IncarnationID)(nil),      // 2: tyto.topology.IncarnationID
-	(*ClusterIncarnation)(nil), // 3: tyto.topology.ClusterIncarnation
-	(*DeletionHold)(nil),       // 4: tyto.topology.DeletionHold
-	(*Membership)(nil),         // 5: tyto.topology.Membership
-	(*ZoneMembership)(nil),     // 6: tyto.topology.ZoneMembership
-	(*MapDelta)(nil),           // 7: tyto.topology.MapDelta
-	(*MapManifest)(nil),        // 8: tyto.topology.MapManifest
-	(*Node)(nil),               // 9: tyto.topology.Node
-	(*Disk)(nil),               // 10: tyto.topology.Disk
-	(*Shard)(nil),              // 11: tyto.topology.Shard
-	(*AccessKey)(nil),          // 12: tyto.topology.AccessKey
-	(*Grant)(nil),              // 13: tyto.topology.Grant
-	(*Liveness)(nil),           // 14: tyto.topology.Liveness
-	nil,                        // 15: tyto.topology.Liveness.DownMillisecondsEntry
-	nil,                        // 16: tyto.topology.Liveness.LeadersEntry
+	(*WrappedMasterKey)(nil),   // 2: tyto.topology.WrappedMasterKey
+	(*IncarnationID)(nil),      // 3: tyto.topology.IncarnationID
+	(*ClusterIncarnation)(nil), // 4: tyto.topology.ClusterIncarnation
+	(*DeletionHold)(nil),       // 5: tyto.topology.DeletionHold
+	(*Membership)(nil),         // 6: tyto.topology.Membership
+	(*ZoneMembership)(nil),     // 7: tyto.topology.ZoneMembership
+	(*MapDelta)(nil),           // 8: tyto.topology.MapDelta
+	(*MapManifest)(nil),        // 9: tyto.topology.MapManifest
+	(*Node)(nil),               // 10: tyto.topology.Node
+	(*Disk)(nil),               // 11: tyto.topology.Disk
+	(*Shard)(nil),              // 12: tyto.topology.Shard
+	(*AccessKey)(nil),          // 13: tyto.topology.AccessKey
+	(*Grant)(nil),              // 14: tyto.topology.Grant
+	(*Liveness)(nil),           // 15: tyto.topology.Liveness
+	nil,                        // 16: tyto.topology.Liveness.DownMillisecondsEntry
+	nil,                        // 17: tyto.topology.Liveness.LeadersEntry
 }
 var file_internal_topology_topology_proto_depIdxs = []int32{
-	9,  // 0: tyto.topology.Map.nodes:type_name -> tyto.topology.Node
-	11, // 1: tyto.topology.Map.shards:type_name -> tyto.topology.Shard
-	12, // 2: tyto.topology.Map.access_keys:type_name -> tyto.topology.AccessKey
-	11, // 3: tyto.topology.Map.initial_shards:type_name -> tyto.topology.Shard
-	5,  // 4: tyto.topology.Map.earlier_memberships:type_name -> tyto.topology.Membership
-	3,  // 5: tyto.topology.Map.cluster_incarnation:type_name -> tyto.topology.ClusterIncarnation
-	4,  // 6: tyto.topology.Map.deletion_hold:type_name -> tyto.topology.DeletionHold
-	2,  // 7: tyto.topology.ClusterIncarnation.id:type_name -> tyto.topology.IncarnationID
-	2,  // 8: tyto.topology.ClusterIncarnation.parent:type_name -> tyto.topology.IncarnationID
-	2,  // 9: tyto.topology.ClusterIncarnation.earlier_ancestors:type_name -> tyto.topology.IncarnationID
-	6,  // 10: tyto.topology.Membership.zones:type_name -> tyto.topology.ZoneMembership
-	1,  // 11: tyto.topology.MapDelta.changes:type_name -> tyto.topology.Map
-	1,  // 12: tyto.topology.MapManifest.header:type_name -> tyto.topology.Map
-	10, // 13: tyto.topology.Node.disks:type_name -> tyto.topology.Disk
-	0,  // 14: tyto.topology.Disk.state:type_name -> tyto.topology.DiskState
-	13, // 15: tyto.topology.AccessKey.grants:type_name -> tyto.topology.Grant
-	15, // 16: tyto.topology.Liveness.down_milliseconds:type_name -> tyto.topology.Liveness.DownMillisecondsEntry
-	16, // 17: tyto.topology.Liveness.leaders:type_name -> tyto.topology.Liveness.LeadersEntry
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	10, // 0: tyto.topology.Map.nodes:type_name -> tyto.topology.Node
+	12, // 1: tyto.topology.Map.shards:type_name -> tyto.topology.Shard
+	13, // 2: tyto.topology.Map.access_keys:type_name -> tyto.topology.AccessKey
+	12, // 3: tyto.topology.Map.initial_shards:type_name -> tyto.topology.Shard
+	6,  // 4: tyto.topology.Map.earlier_memberships:type_name -> tyto.topology.Membership
+	4,  // 5: tyto.topology.Map.cluster_incarnation:type_name -> tyto.topology.ClusterIncarnation
+	5,  // 6: tyto.topology.Map.deletion_hold:type_name -> tyto.topology.DeletionHold
+	2,  // 7: tyto.topology.Map.wrapped_master_keys:type_name -> tyto.topology.WrappedMasterKey
+	3,  // 8: tyto.topology.ClusterIncarnation.id:type_name -> tyto.topology.IncarnationID
+	3,  // 9: tyto.topology.ClusterIncarnation.parent:type_name -> tyto.topology.IncarnationID
+	3,  // 10: tyto.topology.ClusterIncarnation.earlier_ancestors:type_name -> tyto.topology.IncarnationID
+	7,  // 11: tyto.topology.Membership.zones:type_name -> tyto.topology.ZoneMembership
+	1,  // 12: tyto.topology.MapDelta.changes:type_name -> tyto.topology.Map
+	1,  // 13: tyto.topology.MapManifest.header:type_name -> tyto.topology.Map
+	11, // 14: tyto.topology.Node.disks:type_name -> tyto.topology.Disk
+	0,  // 15: tyto.topology.Disk.state:type_name -> tyto.topology.DiskState
+	14, // 16: tyto.topology.AccessKey.grants:type_name -> tyto.topology.Grant
+	16, // 17: tyto.topology.Liveness.down_milliseconds:type_name -> tyto.topology.Liveness.DownMillisecondsEntry
+	17, // 18: tyto.topology.Liveness.leaders:type_name -> tyto.topology.Liveness.LeadersEntry
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_topology_topology_proto_init() }
@@ -1464,7 +1554,7 @@ func file_internal_topology_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_topology_topology_proto_rawDesc), len(file_internal_topology_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

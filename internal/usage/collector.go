@@ -26,6 +26,8 @@ type collector struct {
 	buckets []bucketQuota
 	// quotaSummary is the reply to an exchange. It is immutable.
 	quotaSummary *Summary
+	// total is the sum of all buckets, or nil with buckets. It is immutable.
+	total *Bucket
 	// startTime is when the node was first found to lead the root shard.
 	startTime time.Time
 }
@@ -85,7 +87,7 @@ func (c *collector) update(buckets []bucketQuota, now time.Time) {
 		c.startTime = now
 	}
 	if c.buckets = buckets; buckets == nil {
-		c.reports, c.ledger, c.quotaSummary = nil, nil, nil
+		c.reports, c.ledger, c.quotaSummary, c.total = nil, nil, nil, nil
 		return
 	}
 	var recent []entry
@@ -96,6 +98,7 @@ func (c *collector) update(buckets []bucketQuota, now time.Time) {
 		recent = append(recent, c.reports[node]...)
 	}
 	c.ledger, c.quotaSummary = c.ledger.merge(selectNewest(recent)), &Summary{Buckets: map[uint64]*Bucket{}}
+	c.total = c.ledger.sumTotal(buckets, now)
 	for _, bucket := range buckets {
 		if bucket.quotaBytes != 0 || bucket.quotaObjects != 0 {
 			sum := c.ledger.sumBucket(bucket.id, now)
@@ -138,6 +141,13 @@ func (c *collector) summarize(ids []uint64, now time.Time) (*Summary, error) {
 		summary.IsPremature = summary.IsPremature || summary.Buckets[id].IsPartial && now.Sub(c.startTime) < reportLifetime+updateInterval
 	}
 	return summary, nil
+}
+
+// getTotal returns nil unless the node leads the root shard.
+func (c *collector) getTotal() *Bucket {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.total
 }
 
 var (

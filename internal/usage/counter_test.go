@@ -77,7 +77,11 @@ func (s *memoryState) sumByDecoding(t *testing.T) map[uint64]*Counts {
 				sums[id] = &Counts{}
 			}
 			version, part := &metadata.Object{}, &metadata.Part{}
-			if table == metadata.PartTable {
+			if table == metadata.UploadTable {
+				upload := &metadata.Upload{}
+				require.NoError(t, metadata.DecodeRecord(value, upload))
+				sums[id].add(&Counts{UploadsByMasterKey: map[uint64]int64{upload.Encryption.MasterKeyId: 1}})
+			} else if table == metadata.PartTable {
 				require.NoError(t, metadata.DecodeRecord(value, part))
 				sums[id].UploadBytes += int64(part.Size)
 			} else if require.NoError(t, metadata.DecodeRecord(value, version)); table == metadata.MainTable {
@@ -87,6 +91,9 @@ func (s *memoryState) sumByDecoding(t *testing.T) map[uint64]*Counts {
 			} else {
 				sums[id].add(&Counts{NoncurrentVersions: 1, NoncurrentBytes: int64(version.Size)})
 			}
+			if version.Size > 0 {
+				sums[id].add(&Counts{VersionsByMasterKey: map[uint64]int64{version.Encryption.GetMasterKeyId(): 1}})
+			}
 		}
 	}
 	return sums
@@ -95,9 +102,16 @@ func (s *memoryState) sumByDecoding(t *testing.T) map[uint64]*Counts {
 func writeRandomRow(t *testing.T, random *rand.Rand, batch journal.Batch) {
 	drawKey := func() []byte { return keys.EncodeObject(random.Uint64N(3), fmt.Sprint(random.IntN(12))) }
 	table, key := writelog.Tables[random.IntN(len(writelog.Tables))], drawKey()
-	var record metadata.Message = &metadata.Object{Size: random.Uint64N(3) << 33, Md5: key, IsDeleteMarker: table == metadata.VersionTable && random.IntN(3) == 0}
-	if table == metadata.PartTable {
+	encryptions := []*metadata.Encryption{{MasterKeyId: 1}, {MasterKeyId: 1 << 63}, {CustomerKeyVerifier: key}, nil}
+	var record metadata.Message = &metadata.Object{
+		Size: random.Uint64N(3) << 33, Md5: key, IsDeleteMarker: table == metadata.VersionTable && random.IntN(3) == 0,
+		Encryption: encryptions[random.IntN(len(encryptions))],
+	}
+	switch table {
+	case metadata.PartTable:
 		record = &metadata.Part{WriteId: key, Size: 1 + random.Uint64N(1000)}
+	case metadata.UploadTable:
+		record = &metadata.Upload{Id: key, Encryption: encryptions[random.IntN(2)]}
 	}
 	switch choice := random.IntN(20); {
 	case choice == 0:

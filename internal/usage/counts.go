@@ -2,6 +2,8 @@ package usage
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -31,11 +33,45 @@ func (c *Counts) add(other *Counts) {
 	c.NoncurrentBytes += other.NoncurrentBytes
 	c.DeleteMarkers += other.DeleteMarkers
 	c.UploadBytes += other.UploadBytes
+	for id, count := range other.VersionsByMasterKey {
+		c.VersionsByMasterKey = addMasterKeyUses(c.VersionsByMasterKey, id, count)
+	}
+	for id, count := range other.UploadsByMasterKey {
+		c.UploadsByMasterKey = addMasterKeyUses(c.UploadsByMasterKey, id, count)
+	}
+}
+
+// addMasterKeyUses returns counts, which may be nil, with count added for id. It ignores ID 0.
+func addMasterKeyUses(counts map[uint64]int64, id uint64, count int64) map[uint64]int64 {
+	switch {
+	case id == 0:
+	case counts == nil:
+		return map[uint64]int64{id: count}
+	case counts[id]+count == 0 && len(counts) == 1:
+		return nil
+	case counts[id]+count == 0:
+		delete(counts, id)
+	default:
+		counts[id] += count
+	}
+	return counts
+}
+
+// ListMasterKeys returns the sorted IDs of the keys that the counted rows need. c may be nil.
+func (c *Counts) ListMasterKeys() []uint64 {
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(c.GetVersionsByMasterKey())), maps.Keys(c.GetUploadsByMasterKey()))
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // addRow adds a row of one of writelog.Tables if sign is 1, and subtracts it if sign is -1.
 func (c *Counts) addRow(table journal.Table, value []byte, sign int64) {
+	if table == metadata.MainTable || table == metadata.VersionTable {
+		c.VersionsByMasterKey = addMasterKeyUses(c.VersionsByMasterKey, metadata.FindNeededMasterKey(table, value), sign)
+	}
 	switch {
+	case table == metadata.UploadTable:
+		c.UploadsByMasterKey = addMasterKeyUses(c.UploadsByMasterKey, metadata.FindNeededMasterKey(table, value), sign)
 	case table == metadata.MainTable:
 		c.Objects += sign
 		c.ObjectBytes += sign * findNumber(value, objectSizeField)
@@ -52,18 +88,8 @@ func (c *Counts) addRow(table journal.Table, value []byte, sign int64) {
 // findNumber returns a varint field of a stored record without decoding the rest, or 0 if it is absent or the record is malformed.
 func findNumber(value []byte, field protowire.Number) int64 {
 	rest, _ := metadata.StripFormatVersion(value)
-	for len(rest) > 0 {
-		number, _, size := protowire.ConsumeField(rest)
-		if size < 0 {
-			break
-		}
-		if number == field {
-			found, _ := protowire.ConsumeVarint(rest[protowire.SizeTag(number):])
-			return int64(found)
-		}
-		rest = rest[size:]
-	}
-	return 0
+	found, _ := protowire.ConsumeVarint(metadata.FindField(rest, field))
+	return int64(found)
 }
 
 // CheckQuota returns an error for a client if c has reached a quota of configuration.

@@ -94,3 +94,15 @@ func (l ledger) sumBucket(id uint64, now time.Time) *Bucket {
 	}
 	return bucket
 }
+
+// sumTotal adds up buckets. It is partial unless each has been counted with the uses of master keys.
+func (l ledger) sumTotal(buckets []bucketQuota, now time.Time) *Bucket {
+	total := &Bucket{Counts: &Counts{}}
+	total.IsPartial = slices.ContainsFunc(l, func(part entry) bool { return !part.HasMasterKeyCounts })
+	for _, bucket := range buckets {
+		sum := l.sumBucket(bucket.id, now)
+		total.Counts.add(sum.Counts)
+		total.IsPartial, total.AgeMilliseconds = total.IsPartial || sum.IsPartial, max(total.AgeMilliseconds, sum.AgeMilliseconds)
+	}
+	return total
+}

@@ -1,4 +1,4 @@
-// Package usage counts the objects and bytes of each bucket, and checks quotas.
+// Package usage counts the objects and bytes of each bucket and the uses of each master key, and checks quotas.
 //
 // Nothing is stored, and no write waits for it. The leader of a shard scans it once, and from then on looks up only the
 // rows that were written, in the states before and after. Each node reports to the leader of the root shard, whose reply
@@ -6,6 +6,7 @@
 package usage
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"sync"
@@ -32,6 +33,7 @@ const (
 var (
 	exchangeMethod = rpc.NewMethod[ExchangeRequest, Summary](0x0901, rpc.ClassMetadata)
 	summaryMethod  = rpc.NewMethod[SummaryRequest, Summary](0x0902, rpc.ClassMetadata)
+	totalMethod    = rpc.NewMethod[TotalRequest, Bucket](0x0903, rpc.ClassMetadata)
 )
 
 // Config configures a Service. Registerer may be nil.
@@ -69,6 +71,10 @@ func NewService(config Config) *Service {
 	summaryMethod.Handle(config.Transport, func(_ context.Context, _ rpc.Peer, request *SummaryRequest) (*Summary, error) {
 		return service.collector.summarize(request.BucketIds, time.Now())
 	})
+	totalMethod.Handle(config.Transport, func(context.Context, rpc.Peer, *TotalRequest) (*Bucket, error) {
+		// A new controller has counted nothing yet, and a status must not wait for it.
+		return cmp.Or(service.collector.getTotal(), &Bucket{IsPartial: true}), nil
+	})
 	return service
 }
 
@@ -76,6 +82,7 @@ func NewService(config Config) *Service {
 func (s *Service) Run(ctx context.Context) {
 	defer exchangeMethod.RemoveHandler(s.config.Transport)
 	defer summaryMethod.RemoveHandler(s.config.Transport)
+	defer totalMethod.RemoveHandler(s.config.Transport)
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait()
 	exchanges.Go(func() { s.repeatExchanges(ctx) })
@@ -194,4 +201,21 @@ func (s *Service) ReadSummary(ctx context.Context, ids []uint64) (summary *Summa
 			return summary, err
 		}
 	}
+}
+
+// ReadTotal returns the sum of all buckets.
+func (s *Service) ReadTotal(ctx context.Context) (total *Bucket, err error) {
+	if !s.config.View.Snapshot().Supports(topology.FeatureWrappedKeys) {
+		return nil, metadata.ErrUpgradePending
+	}
+	err = s.config.CallLeader(ctx, keys.EncodeBucket(""), func(ctx context.Context, address string, _ topology.ShardID) (err error) {
+		total, err = totalMethod.Call(ctx, s.config.Transport, address, &TotalRequest{})
+		return err
+	})
+	return total, err
+}
+
+// ListUsedMasterKeys returns the sorted IDs of the keys that the counted records need, if the node leads the root shard.
+func (s *Service) ListUsedMasterKeys() []uint64 {
+	return s.collector.getTotal().GetCounts().ListMasterKeys()
 }

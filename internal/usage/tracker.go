@@ -162,7 +162,7 @@ func (t *tracker) listReports() (reports []*ShardReport) {
 		for _, shard := range last.shards {
 			reports = append(reports, &ShardReport{
 				StartKey: shard.StartKey, EndKey: shard.EndKey, Generation: shard.Generation, Term: shard.Term, Buckets: shard.Buckets,
-				AgeMilliseconds: time.Since(last.time).Milliseconds(),
+				AgeMilliseconds: time.Since(last.time).Milliseconds(), HasMasterKeyCounts: true,
 			})
 		}
 	}

@@ -30,9 +30,12 @@ type Counts struct {
 	NoncurrentBytes    int64                  `protobuf:"varint,4,opt,name=noncurrent_bytes,json=noncurrentBytes,proto3" json:"noncurrent_bytes,omitempty"`
 	DeleteMarkers      int64                  `protobuf:"varint,5,opt,name=delete_markers,json=deleteMarkers,proto3" json:"delete_markers,omitempty"`
 	// The parts of incomplete uploads.
-	UploadBytes   int64 `protobuf:"varint,6,opt,name=upload_bytes,json=uploadBytes,proto3" json:"upload_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UploadBytes int64 `protobuf:"varint,6,opt,name=upload_bytes,json=uploadBytes,proto3" json:"upload_bytes,omitempty"`
+	// By master key ID, the current and noncurrent versions, and the uploads, that need the key. No value is 0.
+	VersionsByMasterKey map[uint64]int64 `protobuf:"bytes,7,rep,name=versions_by_master_key,json=versionsByMasterKey,proto3" json:"versions_by_master_key,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	UploadsByMasterKey  map[uint64]int64 `protobuf:"bytes,8,rep,name=uploads_by_master_key,json=uploadsByMasterKey,proto3" json:"uploads_by_master_key,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Counts) Reset() {
@@ -107,6 +110,20 @@ func (x *Counts) GetUploadBytes() int64 {
 	return 0
 }
 
+func (x *Counts) GetVersionsByMasterKey() map[uint64]int64 {
+	if x != nil {
+		return x.VersionsByMasterKey
+	}
+	return nil
+}
+
+func (x *Counts) GetUploadsByMasterKey() map[uint64]int64 {
+	if x != nil {
+		return x.UploadsByMasterKey
+	}
+	return nil
+}
+
 // ShardReport is the content of a range of object keys at one moment.
 type ShardReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -118,8 +135,10 @@ type ShardReport struct {
 	// By bucket ID.
 	Buckets         map[uint64]*Counts `protobuf:"bytes,5,rep,name=buckets,proto3" json:"buckets,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	AgeMilliseconds int64              `protobuf:"varint,6,opt,name=age_milliseconds,json=ageMilliseconds,proto3" json:"age_milliseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Release 0.4 does not count the uses of master keys.
+	HasMasterKeyCounts bool `protobuf:"varint,7,opt,name=has_master_key_counts,json=hasMasterKeyCounts,proto3" json:"has_master_key_counts,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -192,6 +211,13 @@ func (x *ShardReport) GetAgeMilliseconds() int64 {
 		return x.AgeMilliseconds
 	}
 	return 0
+}
+
+func (x *ShardReport) GetHasMasterKeyCounts() bool {
+	if x != nil {
+		return x.HasMasterKeyCounts
+	}
+	return false
 }
 
 type ExchangeRequest struct {
@@ -416,19 +442,63 @@ func (x *SummaryRequest) GetBucketIds() []uint64 {
 	return nil
 }
 
+type TotalRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TotalRequest) Reset() {
+	*x = TotalRequest{}
+	mi := &file_internal_usage_usage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TotalRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TotalRequest) ProtoMessage() {}
+
+func (x *TotalRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_usage_usage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TotalRequest.ProtoReflect.Descriptor instead.
+func (*TotalRequest) Descriptor() ([]byte, []int) {
+	return file_internal_usage_usage_proto_rawDescGZIP(), []int{6}
+}
+
 var File_internal_usage_usage_proto protoreflect.FileDescriptor
 
 const file_internal_usage_usage_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/usage/usage.proto\x12\n" +
-	"tyto.usage\"\xeb\x01\n" +
+	"tyto.usage\"\xbb\x04\n" +
 	"\x06Counts\x12\x18\n" +
 	"\aobjects\x18\x01 \x01(\x03R\aobjects\x12!\n" +
 	"\fobject_bytes\x18\x02 \x01(\x03R\vobjectBytes\x12/\n" +
 	"\x13noncurrent_versions\x18\x03 \x01(\x03R\x12noncurrentVersions\x12)\n" +
 	"\x10noncurrent_bytes\x18\x04 \x01(\x03R\x0fnoncurrentBytes\x12%\n" +
 	"\x0edelete_markers\x18\x05 \x01(\x03R\rdeleteMarkers\x12!\n" +
-	"\fupload_bytes\x18\x06 \x01(\x03R\vuploadBytes\"\xb2\x02\n" +
+	"\fupload_bytes\x18\x06 \x01(\x03R\vuploadBytes\x12`\n" +
+	"\x16versions_by_master_key\x18\a \x03(\v2+.tyto.usage.Counts.VersionsByMasterKeyEntryR\x13versionsByMasterKey\x12]\n" +
+	"\x15uploads_by_master_key\x18\b \x03(\v2*.tyto.usage.Counts.UploadsByMasterKeyEntryR\x12uploadsByMasterKey\x1aF\n" +
+	"\x18VersionsByMasterKeyEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aE\n" +
+	"\x17UploadsByMasterKeyEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe5\x02\n" +
 	"\vShardReport\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x1e\n" +
@@ -437,7 +507,8 @@ const file_internal_usage_usage_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12>\n" +
 	"\abuckets\x18\x05 \x03(\v2$.tyto.usage.ShardReport.BucketsEntryR\abuckets\x12)\n" +
-	"\x10age_milliseconds\x18\x06 \x01(\x03R\x0fageMilliseconds\x1aN\n" +
+	"\x10age_milliseconds\x18\x06 \x01(\x03R\x0fageMilliseconds\x121\n" +
+	"\x15has_master_key_counts\x18\a \x01(\bR\x12hasMasterKeyCounts\x1aN\n" +
 	"\fBucketsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\v2\x12.tyto.usage.CountsR\x05value:\x028\x01\"[\n" +
@@ -459,7 +530,8 @@ const file_internal_usage_usage_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x12.tyto.usage.BucketR\x05value:\x028\x01\"/\n" +
 	"\x0eSummaryRequest\x12\x1d\n" +
 	"\n" +
-	"bucket_ids\x18\x01 \x03(\x06R\tbucketIdsB+Z)github.com/tyto-store/tyto/internal/usageb\x06proto3"
+	"bucket_ids\x18\x01 \x03(\x06R\tbucketIds\"\x0e\n" +
+	"\fTotalRequestB+Z)github.com/tyto-store/tyto/internal/usageb\x06proto3"
 
 var (
 	file_internal_usage_usage_proto_rawDescOnce sync.Once
@@ -473,7 +545,7 @@ func file_internal_usage_usage_proto_rawDescGZIP() []byte {
 	return file_internal_usage_usage_proto_rawDescData
 }
 
-var file_internal_usage_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_usage_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_usage_usage_proto_goTypes = []any{
 	(*Counts)(nil),          // 0: tyto.usage.Counts
 	(*ShardReport)(nil),     // 1: tyto.usage.ShardReport
@@ -481,21 +553,26 @@ var file_internal_usage_usage_proto_goTypes = []any{
 	(*Bucket)(nil),          // 3: tyto.usage.Bucket
 	(*Summary)(nil),         // 4: tyto.usage.Summary
 	(*SummaryRequest)(nil),  // 5: tyto.usage.SummaryRequest
-	nil,                     // 6: tyto.usage.ShardReport.BucketsEntry
-	nil,                     // 7: tyto.usage.Summary.BucketsEntry
+	(*TotalRequest)(nil),    // 6: tyto.usage.TotalRequest
+	nil,                     // 7: tyto.usage.Counts.VersionsByMasterKeyEntry
+	nil,                     // 8: tyto.usage.Counts.UploadsByMasterKeyEntry
+	nil,                     // 9: tyto.usage.ShardReport.BucketsEntry
+	nil,                     // 10: tyto.usage.Summary.BucketsEntry
 }
 var file_internal_usage_usage_proto_depIdxs = []int32{
-	6, // 0: tyto.usage.ShardReport.buckets:type_name -> tyto.usage.ShardReport.BucketsEntry
-	1, // 1: tyto.usage.ExchangeRequest.shards:type_name -> tyto.usage.ShardReport
-	0, // 2: tyto.usage.Bucket.counts:type_name -> tyto.usage.Counts
-	7, // 3: tyto.usage.Summary.buckets:type_name -> tyto.usage.Summary.BucketsEntry
-	0, // 4: tyto.usage.ShardReport.BucketsEntry.value:type_name -> tyto.usage.Counts
-	3, // 5: tyto.usage.Summary.BucketsEntry.value:type_name -> tyto.usage.Bucket
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7,  // 0: tyto.usage.Counts.versions_by_master_key:type_name -> tyto.usage.Counts.VersionsByMasterKeyEntry
+	8,  // 1: tyto.usage.Counts.uploads_by_master_key:type_name -> tyto.usage.Counts.UploadsByMasterKeyEntry
+	9,  // 2: tyto.usage.ShardReport.buckets:type_name -> tyto.usage.ShardReport.BucketsEntry
+	1,  // 3: tyto.usage.ExchangeRequest.shards:type_name -> tyto.usage.ShardReport
+	0,  // 4: tyto.usage.Bucket.counts:type_name -> tyto.usage.Counts
+	10, // 5: tyto.usage.Summary.buckets:type_name -> tyto.usage.Summary.BucketsEntry
+	0,  // 6: tyto.usage.ShardReport.BucketsEntry.value:type_name -> tyto.usage.Counts
+	3,  // 7: tyto.usage.Summary.BucketsEntry.value:type_name -> tyto.usage.Bucket
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_usage_usage_proto_init() }
@@ -509,7 +586,7 @@ func file_internal_usage_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_usage_usage_proto_rawDesc), len(file_internal_usage_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

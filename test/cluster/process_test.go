@@ -122,9 +122,3 @@ func TestNodeThatIsOpeningItsDisksDoesNotCountAsStarted(t *testing.T) {
 	require.ErrorIs(t, restartError, context.Canceled)
 	require.Error(t, findError)
 }
-
-func TestNodeRestartsInADirectoryWithoutAMasterKey(t *testing.T) {
-	cluster := clustertest.Start(t, devcluster.Config{})
-	require.NoError(t, os.Remove(cluster.GetMasterKeyPath())) // Release 0.3 creates none.
-	cluster.Apply(cluster.Restart, "a1")
-}

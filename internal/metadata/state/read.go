@@ -34,6 +34,8 @@ func (s *Machine) Read(reader journal.Reader, request *metadata.ReadRequest) (*m
 		return readInSnapshot(reader, request, readReferencedExtents)
 	case metadata.Query_QUERY_SEGMENT_OWNERS:
 		return readInSnapshot(reader, request, readSegmentOwners)
+	case metadata.Query_QUERY_MASTER_KEY_USES:
+		return readInSnapshot(reader, request, readMasterKeyUses)
 	case metadata.Query_QUERY_UNUSED_LAYOUTS:
 		return readUnusedLayouts(reader, request)
 	case metadata.Query_QUERY_BUCKET_IS_CLOSED:

@@ -17,8 +17,8 @@ const (
 	writeSize  = 40
 )
 
-// Tables lists the recorded tables in ascending order. Their rows have the sizes of what clients have stored.
-var Tables = [...]journal.Table{metadata.MainTable, metadata.PartTable, metadata.VersionTable}
+// Tables lists the recorded tables in ascending order. Their rows have the sizes and the master keys of what clients have stored.
+var Tables = [...]journal.Table{metadata.MainTable, metadata.UploadTable, metadata.PartTable, metadata.VersionTable}
 
 // Write is a row or, if EndKey is not empty, a range of rows.
 type Write struct {

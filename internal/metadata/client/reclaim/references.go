@@ -29,6 +29,13 @@ func (r *Reclaimer) ListReferencedExtents(ctx context.Context, startKey []byte) 
 	return response.GetExtentIds(), response.GetResumeKey(), err
 }
 
+// ListMasterKeyUses returns one page of QUERY_MASTER_KEY_USES.
+func (r *Reclaimer) ListMasterKeyUses(ctx context.Context, ids []uint64, startKey []byte) (*metadata.ReadResponse, error) {
+	request := newReferenceRequest(metadata.Query_QUERY_MASTER_KEY_USES, startKey)
+	request.MasterKeyIds = ids
+	return r.shards.Read(ctx, request)
+}
+
 // ListExtentsOfKey returns the sorted IDs of the extents that the object and the uploaded parts of one key reference.
 func (r *Reclaimer) ListExtentsOfKey(ctx context.Context, bucketID uint64, key string) ([]uint64, error) {
 	var ids []uint64

@@ -18,11 +18,11 @@ import (
 )
 
 var (
-	heartbeatMethod = rpc.NewMethod[HeartbeatRequest, HeartbeatResponse](0x0401, rpc.ClassControl)
+	heartbeatMethod = rpc.NewMethod[HeartbeatRequest, HeartbeatResponse](0x0401, rpc.ClassControl).WithRetiredCallers()
 	joinMethod      = rpc.NewMethod[JoinRequest, JoinResponse](0x0402, rpc.ClassJoin)
-	changeMethod    = rpc.NewMethod[ChangeRequest, ChangeResponse](0x0403, rpc.ClassMetadata)
-	discoveryMethod = rpc.NewMethod[DiscoveryRequest, DiscoveryResponse](0x0420, rpc.ClassMetadata)
-	reportsMethod   = rpc.NewMethod[ReportsRequest, ReportsResponse](0x0404, rpc.ClassMetadata)
+	changeMethod    = rpc.NewMethod[ChangeRequest, ChangeResponse](0x0403, rpc.ClassMetadata).WithRetiredCallers()
+	discoveryMethod = rpc.NewMethod[DiscoveryRequest, DiscoveryResponse](0x0420, rpc.ClassMetadata).WithRetiredCallers()
+	reportsMethod   = rpc.NewMethod[ReportsRequest, ReportsResponse](0x0404, rpc.ClassMetadata).WithRetiredCallers()
 )
 
 const operatorTimeout = 6 * time.Second

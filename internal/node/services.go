@@ -58,6 +58,7 @@ func (n *Node) startServices(view *topology.View, joiner *control.Joiner) *servi
 	n.stores.SetMembership(journalstore.Membership{
 		View: view, BuildStoreConfig: s.buildStoreConfig, OnStoreChange: func(store *journal.Store) { s.metadataServer.SetStore(store) },
 	})
+	n.transport.SetRetiredCallers(view.IsRetired)
 	s.startCalleeVersionUpdates()
 	s.startStorage()
 	s.startLossSearch()

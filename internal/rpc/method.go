@@ -17,6 +17,8 @@ type Method[Request, Response any] struct {
 	class Class
 	// minVersion is the first protocol version that has the method, or 0.
 	minVersion uint32
+	// servesRetiredCallers exempts the method from Transport.SetRetiredCallers.
+	servesRetiredCallers bool
 }
 
 type messagePointer[T any] interface {
@@ -196,8 +198,13 @@ func (m Method[Request, Response]) HandleSealed(t *Transport, serve func(ctx con
 	t.setHandler(m.id, method)
 }
 
+func (m Method[Request, Response]) newHandler(t *Transport) *handler {
+	return &handler{class: m.class, calls: m.getCallCounters(t), servesRetiredCallers: m.servesRetiredCallers}
+}
+
 func (m Method[Request, Response]) newBlockingHandler(t *Transport, serve func(context.Context, Peer, *Request, *buffer) (*Response, error)) *handler {
-	return &handler{class: m.class, calls: m.getCallCounters(t), serveBlocking: func(ctx context.Context, peer Peer, payload []byte, pooled *buffer) (encodable, error) {
+	method := m.newHandler(t)
+	method.serveBlocking = func(ctx context.Context, peer Peer, payload []byte, pooled *buffer) (encodable, error) {
 		request, err := decode[Request](payload, nil)
 		if err != nil {
 			return nil, err
@@ -207,7 +214,8 @@ func (m Method[Request, Response]) newBlockingHandler(t *Transport, serve func(c
 			pooled.release()
 		}
 		return any(response).(encodable), err
-	}}
+	}
+	return method
 }
 
 // HandleInline serves the method on the connection's reader, in arrival order, replacing any earlier
@@ -215,7 +223,8 @@ func (m Method[Request, Response]) newBlockingHandler(t *Transport, serve func(c
 // except that it may omit the call for a method that is only used with Send. reply never blocks.
 func (m Method[Request, Response]) HandleInline(t *Transport, serve func(peer Peer, request *Request, reply func(*Response, error))) {
 	discardReply := func(*Response, error) {}
-	t.setHandler(m.id, &handler{class: m.class, calls: m.getCallCounters(t), serveInline: func(s *server, header frameHeader, payload []byte) {
+	method := m.newHandler(t)
+	method.serveInline = func(s *server, header frameHeader, payload []byte) {
 		request, err := decode[Request](payload, nil)
 		switch {
 		case err != nil:
@@ -227,7 +236,8 @@ func (m Method[Request, Response]) HandleInline(t *Transport, serve func(peer Pe
 				s.reply(header, any(response).(encodable), err, writeInBackground)
 			})
 		}
-	}})
+	}
+	t.setHandler(m.id, method)
 }
 
 // RemoveHandler makes later calls fail with ErrNoHandler. It does not wait for running handlers.

@@ -18,7 +18,8 @@ type handler struct {
 	serveInline   func(s *server, header frameHeader, payload []byte)
 	calls         callCounters
 	// needsCiphertext makes the reader keep the sealed form of a request's data.
-	needsCiphertext bool
+	needsCiphertext      bool
+	servesRetiredCallers bool
 }
 
 // server is the serving end of a channel.
@@ -57,7 +58,7 @@ func (s *server) handleFrame(header frameHeader, payload []byte) error {
 		if source.isJoinOnly && !s.transport.isJoinMethod(header.method) {
 			return errNotMember
 		}
-		s.handleRequest(header, payload)
+		s.handleRequest(source, header, payload)
 	case kindPing:
 		s.sendSignal(frameHeader{kind: kindKeepalive})
 	case kindCancel:
@@ -81,7 +82,7 @@ func (s *server) handleLostFrame(header frameHeader) error {
 	return nil
 }
 
-func (s *server) handleRequest(header frameHeader, payload []byte) {
+func (s *server) handleRequest(source *connection, header frameHeader, payload []byte) {
 	if header.kind == kindRequest {
 		s.unansweredCount.Add(1)
 	}
@@ -90,6 +91,8 @@ func (s *server) handleRequest(header frameHeader, payload []byte) {
 	switch {
 	case method == nil:
 		s.respond(header, statusNoHandler, noPayload, writeInBackground)
+	case source.refusesCaller(method):
+		s.reply(header, nil, errRetiredCaller, writeInBackground)
 	case method.serveInline != nil:
 		method.serveInline(s, header, payload)
 	default:

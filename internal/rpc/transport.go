@@ -62,6 +62,7 @@ type Transport struct {
 
 	identity          atomic.Pointer[Identity]
 	calleeRequirement atomic.Pointer[calleeRequirement]
+	isRetiredCaller   atomic.Pointer[func(nodeID, protocolVersion uint32) bool]
 	handlers          atomic.Pointer[map[MethodID]*handler] // Copied on write, under mutex.
 	peers             atomic.Pointer[map[string]*peer]      // Copied on write, under mutex.
 	lastConnectionID  atomic.Uint64

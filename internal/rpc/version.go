@@ -33,7 +33,7 @@ type calleeRequirement struct {
 }
 
 // SetMinCalleeVersion ends all calls, apart from joins, to peers below version, which would misread the journal.
-// Such a peer can still call this node, and so receives the controller's refusal. It is not safe for concurrent use.
+// Such a peer can still connect to this node, and so receives the controller's refusal. It is not safe for concurrent use.
 func (t *Transport) SetMinCalleeVersion(version uint32) {
 	previous := t.calleeRequirement.Load()
 	if previous != nil && previous.minVersion == version {

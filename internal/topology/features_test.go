@@ -24,3 +24,16 @@ func TestFeatureIsSupportedOnlyAfterEveryNodeHasCompletedItsUpgrade(t *testing.T
 		}
 	}
 }
+
+func TestNodeIsRetiredByItsRemovalOrByACompleteUpgrade(t *testing.T) {
+	last := &Node{Id: 3, ProtocolVersion: ProtocolVersion, IsUpgradePending: true}
+	clusterMap := &Map{LastNodeId: 3, Nodes: []*Node{{Id: 1, ProtocolVersion: ProtocolVersion}, last}}
+	view := NewView(1, clusterMap)
+	for id, expected := range map[NodeID]bool{0: false, 1: false, 2: true, 4: false} {
+		require.Equal(t, expected, view.IsRetired(id, MinProtocolVersion), "node %d", id)
+	}
+	last.IsUpgradePending = false
+	view = NewView(1, clusterMap)
+	require.True(t, view.IsRetired(3, MinProtocolVersion))
+	require.False(t, view.IsRetired(3, ProtocolVersion))
+}

@@ -131,6 +131,14 @@ type View struct {
 	paged           *PagedMap
 }
 
+// IsRetired reports whether node id was removed from the cluster, or every node has completed an upgrade from protocolVersion.
+// A node that is newer than the map is not retired.
+func (v *View) IsRetired(id NodeID, protocolVersion uint32) bool {
+	snapshot := v.Snapshot()
+	isRemoved := id != 0 && id <= snapshot.LastNodeId && snapshot.FindNode(id) == nil
+	return isRemoved || protocolVersion < snapshot.protocolVersion
+}
+
 // NewView returns the view of node self, which clusterMap must list.
 func NewView(self NodeID, clusterMap *Map) *View {
 	view := &View{self: self}

@@ -11,5 +11,6 @@ func TestDowngradeRules(t *testing.T) {
 		{failpoint: "call-relay-to-unsupported-release", directory: "internal/node", run: "TestPreviousReleaseIsCalledOnlyDuringARollingUpgradeFromIt"},
 		{failpoint: "register-older-protocol", directory: "internal/control", run: "TestOlderProtocolIsRefusedOnlyAfterACompleteUpgrade"},
 		{failpoint: "call-retired-protocol", directory: "internal/rpc", run: "TestRetiredPeerCanCallButIsNotCalled"},
+		{failpoint: "serve-retired-caller", directory: "internal/node", run: "TestRemovedGatewayCommitsAndServesNothing"},
 	})
 }

@@ -31,7 +31,7 @@ const (
 )
 
 // LocateMethod asks a node for its Hint about the shard of a key.
-var LocateMethod = rpc.NewMethod[LocateRequest, Hint](0x0300, rpc.ClassMetadata)
+var LocateMethod = rpc.NewMethod[LocateRequest, Hint](0x0300, rpc.ClassMetadata).WithRetiredCallers()
 
 // ErrClosed is the cause of the calls that Close ends.
 var ErrClosed = errors.New("router is closed")

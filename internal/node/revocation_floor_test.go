@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
@@ -109,8 +108,7 @@ func TestDecommissionedNodesBehindAPartitionCannotUseARevokedKey(t *testing.T) {
 		}
 		cluster.changeMap(connected[0], &control.ChangeRequest{Change: &control.ChangeRequest_RevokeAccessKey{RevokeAccessKey: "key"}})
 		time.Sleep(revocationBound)
-		gateway := s3Access{cluster.nodes[spares[0]]}
-		principal, err := gateway.Resolve("key", "")
+		_, err := s3Access{cluster.nodes[spares[0]]}.Resolve("key", "")
 		require.NoError(t, err, "the seven nodes cannot tell the partition from an outage of the root shard")
 
 		// The node now reaches every shard but the root shard.
@@ -121,9 +119,7 @@ func TestDecommissionedNodesBehindAPartitionCannotUseARevokedKey(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		_, err = client.Read(ctx, &metadata.ReadRequest{Query: metadata.Query_QUERY_ROW, Key: view.Snapshot().Shards[index].StartKey})
-		require.NoError(t, err)
-		_, _, err = gateway.Confirm(principal)
-		require.ErrorIs(t, err, access.ErrKeysOutdated)
+		require.ErrorContains(t, err, "the caller was removed from the cluster")
 	})
 }
 

@@ -34,7 +34,7 @@ shard_count=$("$tyto" status --dir "$directory/cluster" --json | jq '.shards | l
 start_cpu=$(sum_metric process_cpu_seconds_total)
 start_time=$EPOCHREALTIME
 send_request '/lake?lifecycle=' --request PUT --data-binary \
-  '<LifecycleConfiguration><Rule><Status>Enabled</Status><Expiration><Date>2020-01-01T00:00:00Z</Date></Expiration></Rule></LifecycleConfiguration>'
+  '<LifecycleConfiguration><Rule><Filter/><Status>Enabled</Status><Expiration><Date>2020-01-01T00:00:00Z</Date></Expiration></Rule></LifecycleConfiguration>'
 sleep 1.2
 until [[ $(sum_metric tyto_lifecycle_pending_sweeps) == 0.00 ]]; do sleep 0.2; done
 end_time=$EPOCHREALTIME

@@ -341,7 +341,7 @@ var validRequests = map[string]testRequest{
 	"ListBuckets":             {line: "GET /?"},
 
 	"GetBucketLifecycleConfiguration": {line: "GET /lake?lifecycle"},
-	"PutBucketLifecycleConfiguration": {line: "PUT /lake?lifecycle", body: wrapRules("<Status>Enabled</Status>" + oneDayExpiration)},
+	"PutBucketLifecycleConfiguration": {line: "PUT /lake?lifecycle", body: wrapRules("<Filter/><Status>Enabled</Status>" + oneDayExpiration)},
 	"DeleteBucketLifecycle":           {line: "DELETE /lake?lifecycle"},
 
 	"GetBucketEncryption":    {line: "GET /lake?encryption"},

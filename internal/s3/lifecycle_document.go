@@ -126,6 +126,9 @@ func (e *ruleElement) toRule(number int) (*lifecycle.Rule, error) {
 	if e.Status.value != "Enabled" && e.Status.value != "Disabled" {
 		return nil, newError("MalformedXML", "The Status of rule %d is %.64q; expected Enabled or Disabled.", number, e.Status.value)
 	}
+	if e.Filter.value == nil && !e.Prefix.isPresent {
+		return nil, newError("MalformedXML", "Rule %d has neither a Filter nor a Prefix. An empty Filter selects the whole bucket.", number)
+	}
 	rule := &lifecycle.Rule{Id: e.ID.value, IsEnabled: e.Status.value == "Enabled", Prefix: e.Prefix.getPointer()}
 	if filter := e.Filter.value; filter != nil {
 		if rule.Filter = filter.toFilter(); filter.And.value != nil {
@@ -177,6 +180,9 @@ func (d document) lifecycleRule(rule *lifecycle.Rule) document {
 	}
 	if d = d.open("Rule").text("ID", rule.Id); rule.Prefix != nil {
 		d = d.text("Prefix", *rule.Prefix)
+	} else if rule.Filter == nil {
+		// Release 0.4 stored such rules. They select the whole bucket.
+		d = d.open("Filter").close("Filter")
 	}
 	d = d.lifecycleFilter("Filter", rule.Filter).text("Status", status)
 	if expiration := rule.Expiration; expiration != nil {

@@ -57,7 +57,6 @@ func TestLifecycleRulesReturnAsTheyWereStored(t *testing.T) {
 	server := startServer(t, Config{Objects: &lifecycleStore{}})
 	const enabled = "<Status>Enabled</Status>"
 	expected := wrapRules(
-		"<ID>no filter</ID>"+enabled+oneDayExpiration,
 		"<ID>empty filter</ID><Filter></Filter>"+enabled+oneDayExpiration,
 		"<ID>empty prefix</ID><Filter><Prefix></Prefix></Filter>"+enabled+oneDayExpiration,
 		"<ID>old &amp; empty</ID><Prefix></Prefix><Status>Disabled</Status><Expiration><Date>2030-01-01T00:00:00.000Z</Date></Expiration>",
@@ -77,12 +76,25 @@ func TestLifecycleRulesReturnAsTheyWereStored(t *testing.T) {
 		require.Equal(t, expectedHeader, actual.header.Get(transitionSizeHeader))
 	}
 
-	require.Equal(t, http.StatusOK, server.send(testRequest{line: "PUT /lake?lifecycle", body: wrapRules(enabled+oneDayExpiration, "<ID>rule-1</ID>"+enabled+oneDayExpiration)}).status)
-	require.Equal(t, xmlDeclaration+wrapRules("<ID>rule-2</ID>"+enabled+oneDayExpiration, "<ID>rule-1</ID>"+enabled+oneDayExpiration),
+	const rule = "<Filter></Filter>" + enabled + oneDayExpiration
+	require.Equal(t, http.StatusOK, server.send(testRequest{line: "PUT /lake?lifecycle", body: wrapRules(rule, "<ID>rule-1</ID>"+rule)}).status)
+	require.Equal(t, xmlDeclaration+wrapRules("<ID>rule-2</ID>"+rule, "<ID>rule-1</ID>"+rule),
 		server.send(testRequest{line: "GET /lake?lifecycle"}).body)
 
 	require.Equal(t, http.StatusNoContent, server.send(testRequest{line: "DELETE /lake?lifecycle"}).status)
 	require.Equal(t, "NoSuchLifecycleConfiguration", server.send(testRequest{line: "GET /lake?lifecycle"}).code)
+}
+
+func TestRuleWithoutAFilterIsRefusedAndAStoredOneReadsAsAnEmptyFilter(t *testing.T) {
+	store := &lifecycleStore{}
+	server := startServer(t, Config{Objects: store})
+	const action = "<Status>Enabled</Status>" + oneDayExpiration
+	require.Equal(t, "MalformedXML", server.send(testRequest{line: "PUT /lake?lifecycle", body: wrapRules("<ID>tmp/</ID>" + action)}).code)
+	require.Nil(t, store.encoded.Load())
+
+	stored := &lifecycle.Rule{Id: "old", IsEnabled: true, Expiration: &lifecycle.Expiration{Days: new(int32(1))}}
+	require.NoError(t, store.SetLifecycle(t.Context(), "lake", &lifecycle.Configuration{Rules: []*lifecycle.Rule{stored}}))
+	require.Equal(t, xmlDeclaration+wrapRules("<ID>old</ID><Filter></Filter>"+action), server.send(testRequest{line: "GET /lake?lifecycle"}).body)
 }
 
 func TestLifecycleParserSkipsNoElement(t *testing.T) {
@@ -90,24 +102,24 @@ func TestLifecycleParserSkipsNoElement(t *testing.T) {
 	server := startServer(t, Config{Objects: store})
 	const valid = "<Status>Enabled</Status>" + oneDayExpiration
 	for body, expected := range map[string]string{
-		wrapRules(valid + "<Filter><prefix>tmp/</prefix></Filter>"):                                                "MalformedXML",
-		wrapRules(valid + "<Filter>tmp/</Filter>"):                                                                 "MalformedXML",
-		wrapRules(valid + "<Filter><Prefix>tmp/</Prefix></Filter><Filter/>"):                                       "MalformedXML",
-		wrapRules(valid + "<Filter><Prefix>tmp/</Prefix><Prefix/></Filter>"):                                       "MalformedXML",
-		wrapRules(valid + "<Filter><And><And><Prefix>tmp/</Prefix></And></And></Filter>"):                          "MalformedXML",
-		wrapRules(valid + "<Filter><And><Tags><Key>k</Key></Tags></And></Filter>"):                                 "MalformedXML",
-		wrapRules(valid + "<Filter><ObjectSizeGreaterThan/></Filter>"):                                             "MalformedXML",
-		wrapRules(valid + "<Filter><ObjectSizeGreaterThan>1 GiB</ObjectSizeGreaterThan></Filter>"):                 "MalformedXML",
-		wrapRules(valid + "<Tag><Key>k</Key><Value>v</Value></Tag>"):                                               "MalformedXML",
-		wrapRules(valid + "<NoncurrentVersionExpiration><NewerNoncurrentVersions/></NoncurrentVersionExpiration>"): "MalformedXML",
-		wrapRules(valid + oneDayExpiration):                                                                        "MalformedXML",
-		wrapRules(oneDayExpiration):                                                                                "MalformedXML",
-		wrapRules("<Status>enabled</Status>" + oneDayExpiration):                                                   "MalformedXML",
-		wrapRules("<Status>Enabled</Status><Expiration><Days>4294967297</Days></Expiration>"):                      "MalformedXML",
-		wrapRules("<Status>Enabled</Status><Expiration><Date/></Expiration>"):                                      "MalformedXML",
-		"<Tagging><Rule>" + valid + "</Rule></Tagging>":                                                            "MalformedXML",
-		wrapRules(valid + "<Transition><Days>1</Days><StorageClass>GLACIER</StorageClass></Transition>"):           "InvalidStorageClass",
-		wrapRules(valid + "<NoncurrentVersionTransition/>"):                                                        "InvalidStorageClass",
+		wrapRules(valid + "<Filter><prefix>tmp/</prefix></Filter>"):                                                              "MalformedXML",
+		wrapRules(valid + "<Filter>tmp/</Filter>"):                                                                               "MalformedXML",
+		wrapRules(valid + "<Filter><Prefix>tmp/</Prefix></Filter><Filter/>"):                                                     "MalformedXML",
+		wrapRules(valid + "<Filter><Prefix>tmp/</Prefix><Prefix/></Filter>"):                                                     "MalformedXML",
+		wrapRules(valid + "<Filter><And><And><Prefix>tmp/</Prefix></And></And></Filter>"):                                        "MalformedXML",
+		wrapRules(valid + "<Filter><And><Tags><Key>k</Key></Tags></And></Filter>"):                                               "MalformedXML",
+		wrapRules(valid + "<Filter><ObjectSizeGreaterThan/></Filter>"):                                                           "MalformedXML",
+		wrapRules(valid + "<Filter><ObjectSizeGreaterThan>1 GiB</ObjectSizeGreaterThan></Filter>"):                               "MalformedXML",
+		wrapRules("<Filter/>" + valid + "<Tag><Key>k</Key><Value>v</Value></Tag>"):                                               "MalformedXML",
+		wrapRules("<Filter/>" + valid + "<NoncurrentVersionExpiration><NewerNoncurrentVersions/></NoncurrentVersionExpiration>"): "MalformedXML",
+		wrapRules("<Filter/>" + valid + oneDayExpiration):                                                                        "MalformedXML",
+		wrapRules("<Filter/>" + oneDayExpiration):                                                                                "MalformedXML",
+		wrapRules("<Filter/>" + "<Status>enabled</Status>" + oneDayExpiration):                                                   "MalformedXML",
+		wrapRules("<Filter/>" + "<Status>Enabled</Status><Expiration><Days>4294967297</Days></Expiration>"):                      "MalformedXML",
+		wrapRules("<Filter/>" + "<Status>Enabled</Status><Expiration><Date/></Expiration>"):                                      "MalformedXML",
+		"<Tagging><Rule>" + valid + "</Rule></Tagging>":                                                                          "MalformedXML",
+		wrapRules("<Filter/>" + valid + "<Transition><Days>1</Days><StorageClass>GLACIER</StorageClass></Transition>"):           "InvalidStorageClass",
+		wrapRules("<Filter/>" + valid + "<NoncurrentVersionTransition/>"):                                                        "InvalidStorageClass",
 	} {
 		require.Equal(t, expected, server.send(testRequest{line: "PUT /lake?lifecycle", body: body}).code, body)
 		require.Empty(t, store.takeCalls(), body)

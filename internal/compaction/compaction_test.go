@@ -422,34 +422,6 @@ func TestI12UnreadableExtentIsNotDeleted(t *testing.T) {
 	})
 }
 
-func TestIdleUploadExpiresAndItsPartsAreReclaimed(t *testing.T) {
-	t.Parallel()
-	runInCluster(t, func(t *testing.T, f *fixture) {
-		parts, _ := f.uploadParts("key", 2)
-		id := extent.ID(parts[0].Segments[0].ExtentId)
-		stepClocks := func(offset time.Duration) {
-			for _, node := range f.extents.Nodes {
-				node.Clock.StepWall(offset)
-			}
-		}
-		requireKept := func() {
-			time.Sleep(2 * uploadSweepIntervals * testInterval)
-			require.Equal(t, 5, f.countReplicas(id))
-		}
-		f.startCompaction()
-		stepClocks(UploadLifetime)
-		requireKept()
-		stepClocks(-time.Hour)
-		f.extents.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.Epoch += minIdleEpochs })
-		requireKept()
-
-		stepClocks(time.Hour)
-		f.waitUntilReclaimed(id)
-		_, err := f.gateway.ListParts(t.Context(), bucketName, "key", []byte("id"), 0, 1)
-		require.ErrorIs(t, err, metadata.ErrNoSuchUpload)
-	})
-}
-
 // Only the shards have the fence, as after an orphan check, so the disks still accept appends.
 func TestEvacuationLeavesADestinationThatTheShardsHaveFenced(t *testing.T) {
 	t.Parallel()

@@ -41,13 +41,10 @@ const (
 	// DefaultEncodeAfter and DefaultSnapshotWindow are the server's values of Config.EncodeAfter and Config.Retention.Window.
 	DefaultEncodeAfter    = time.Hour
 	DefaultSnapshotWindow = 30 * time.Minute
-	// UploadLifetime is how long a multipart upload may go without a new part.
-	UploadLifetime = 7 * 24 * time.Hour
-	// minIdleEpochs must have passed too: a day at the default interval, whatever the wall clocks say.
+	// minIdleEpochs is a day at the default interval, whatever the wall clocks say.
 	minIdleEpochs = 144
 
 	// These are multiples of Config.Interval.
-	uploadSweepIntervals = 6
 	layoutSweepIntervals = 60
 	fenceSweepIntervals  = 60
 	retryIntervals       = 3
@@ -73,7 +70,6 @@ type Metadata interface {
 	FenceExtent(ctx context.Context, id extent.ID) error
 	FenceEpochs(ctx context.Context, shard *topology.Shard, watermark uint32) error
 	MoveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame, segments []*extent.Segment) error
-	ExpireUploads(ctx context.Context, shard *topology.Shard, idleSince *metadata.ActivityTime) (int, error)
 	DropUnusedLayouts(ctx context.Context, shard *topology.Shard) (int, error)
 }
 
@@ -143,7 +139,7 @@ type Service struct {
 }
 
 type metrics struct {
-	estimates, deletedExtents, deletedBytes, scannedBytes, movedBytes, failures, expiredUploads prometheus.Counter
+	estimates, deletedExtents, deletedBytes, scannedBytes, movedBytes, failures prometheus.Counter
 
 	encodedExtents, failedEncodings prometheus.Counter
 }
@@ -173,7 +169,6 @@ func NewService(config Config) *Service {
 			scannedBytes:   newCounter("scanned_bytes", "Payload bytes that evacuations read."),
 			movedBytes:     newCounter("moved_bytes", "Live payload bytes that evacuations wrote again."),
 			failures:       newCounter("failures", "Attempts to reclaim an extent that failed and will be repeated."),
-			expiredUploads: newCounter("expired_uploads", "Multipart uploads aborted for inactivity or a deleted bucket."),
 
 			encodedExtents:  newCounter("encoded_extents", "Extents that this node has erasure-coded."),
 			failedEncodings: newCounter("failed_encodings", "Attempts to erasure-code an extent that failed and will be repeated."),
@@ -205,7 +200,6 @@ func (s *Service) Run(ctx context.Context) {
 		}
 	}
 	s.workers.Go(func() { s.repeat(interval, s.runPass) })
-	s.workers.Go(func() { s.repeat(uploadSweepIntervals*interval, s.expireUploads) })
 	s.workers.Go(func() { s.repeat(layoutSweepIntervals*interval, s.dropUnusedLayouts) })
 	s.workers.Go(func() { s.repeat(fenceSweepIntervals*interval, s.raiseWatermarks) })
 	s.workers.Go(func() { s.repeat(interval, s.requestSearch) })

@@ -12,6 +12,7 @@ func TestLifecycleRules(t *testing.T) {
 		{failpoint: "expire-retained-version", directory: "internal/node", run: "TestExpiryRechecksTheOtherVersionsOfAKey"},
 		{failpoint: "expire-marker-over-versions", directory: "internal/node", run: "TestRulesExpireVersionsAndLoneMarkers"},
 		{failpoint: "expire-during-deletion-hold", directory: "internal/node", run: "TestRuleThatARecoveryRevivesWaitsForTheOperator"},
+		{failpoint: "abort-idle-upload-under-rule", directory: "internal/node", run: "TestIdleUploadIsAbortedOnlyWithoutARule"},
 		{failpoint: "date-by-slow-clock", directory: "internal/node", run: "TestWrongClocksOfOneZoneExpireNothing", expected: "a clock that is behind"},
 		{failpoint: "expire-by-local-clock", directory: "internal/node", run: "TestWrongClocksOfOneZoneExpireNothing", expected: "were ahead"},
 		{failpoint: "expire-by-one-zone", directory: "internal/node", run: "TestWrongClocksOfOneZoneExpireNothing", expected: "one of two zones"},

@@ -13,9 +13,21 @@ import (
 
 // findPassedDeadline returns false unless a rule has expired candidate, whose Key it sets from rowKey.
 func (s *sweep) findPassedDeadline(target lifecycle.Target, rowKey []byte, candidate lifecycle.Candidate) (_ lifecycle.Deadline, isExpired bool) {
-	candidate.Key = metadata.ViewAsString(keys.DecodeObject(keys.TrimSuffix(rowKey)))
+	candidate.Key = decodeRowKey(rowKey)
 	deadline, found := s.policy.FindDeadline(target, &candidate)
 	return deadline, found && deadline.Time <= s.now
+}
+
+// decodeRowKey returns the name of the object that a row belongs to.
+func decodeRowKey(rowKey []byte) string {
+	return metadata.ViewAsString(keys.DecodeObject(keys.TrimSuffix(rowKey)))
+}
+
+// buildAbort returns a command without a condition if idleSince is nil.
+func buildAbort(row *metadata.KeyValue, upload *metadata.Upload, idleSince *metadata.ActivityTime) *metadata.Command {
+	return &metadata.Command{
+		Operation: metadata.Operation_OPERATION_ABORT_UPLOAD, Key: keys.TrimSuffix(row.Key), UploadId: upload.Id, IdleSince: idleSince,
+	}
 }
 
 func decodeRow(row *metadata.KeyValue, record metadata.Message) error {
@@ -33,8 +45,7 @@ func (s *sweep) selectUploads(rows []*metadata.KeyValue) (expirations []expirati
 			return nil, err
 		}
 		if deadline, isExpired := s.findPassedDeadline(lifecycle.IncompleteUpload, row.Key, lifecycle.Candidate{StartTime: upload.CreatedTime}); isExpired {
-			command := &metadata.Command{Operation: metadata.Operation_OPERATION_ABORT_UPLOAD, Key: keys.TrimSuffix(row.Key), UploadId: upload.Id}
-			expirations = append(expirations, expiration{command, kindUpload, deadline.RuleID})
+			expirations = append(expirations, expiration{buildAbort(row, upload, nil), kindUpload, deadline.RuleID})
 		}
 	}
 	return expirations, nil

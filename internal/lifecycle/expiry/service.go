@@ -1,4 +1,4 @@
-// Package expiry deletes what the lifecycle rules of buckets have expired.
+// Package expiry deletes what the lifecycle rules of buckets have expired, and idle uploads that no rule selects.
 //
 // The leader of each shard sweeps the prefixes of the rules once a day, and after a change of the rules or of the shard.
 // A sweep stores nothing, and is safe to repeat, to abandon and to run on two nodes at once: each of its commands names
@@ -48,6 +48,7 @@ type Metadata interface {
 	RunInCurrentBucket(ctx context.Context, name string, operation func(*metadata.Bucket) error) error
 	Read(ctx context.Context, request *metadata.ReadRequest) (*metadata.ReadResponse, error)
 	CommitUnderConfiguration(ctx context.Context, bucket *metadata.Bucket, commands []*metadata.Command) []error
+	CommitAll(ctx context.Context, commands []*metadata.Command) []error
 }
 
 // Clock is implemented by control.CappedClock.
@@ -113,6 +114,7 @@ type Service struct {
 
 	expiredCounts            *prometheus.CounterVec
 	scannedRows, failedCount prometheus.Counter
+	idleUploadCount          prometheus.Counter
 	pendingSweeps            prometheus.Gauge
 }
 
@@ -126,6 +128,9 @@ func NewService(config Config) *Service {
 		expiredCounts: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "tyto_lifecycle_expired_total", Help: "Objects, noncurrent versions, lone delete markers and uploads that lifecycle rules have removed.",
 		}, []string{"kind"}),
+		idleUploadCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "tyto_compaction_expired_uploads_total", Help: "Multipart uploads aborted for inactivity or a deleted bucket.",
+		}),
 		scannedRows:   factory.NewCounter(prometheus.CounterOpts{Name: "tyto_lifecycle_scanned_rows_total", Help: "Rows that were compared with lifecycle rules."}),
 		failedCount:   factory.NewCounter(prometheus.CounterOpts{Name: "tyto_lifecycle_failed_sweeps_total", Help: "Sweeps that failed and will be repeated."}),
 		pendingSweeps: factory.NewGauge(prometheus.GaugeOpts{Name: "tyto_lifecycle_pending_sweeps", Help: "Pairs of a bucket with rules and a shard led by this node whose sweep of today has not ended."}),
@@ -135,6 +140,7 @@ func NewService(config Config) *Service {
 // Run sweeps until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	defer s.workers.Wait()
+	s.workers.Go(func() { s.runIdleSweeps(ctx) })
 	ticker := time.NewTicker(min(s.refreshInterval, maxPollInterval))
 	defer ticker.Stop()
 	for {

@@ -74,13 +74,21 @@ type expiration struct {
 	ruleID  string
 }
 
+// parsePolicy returns a policy that selects nothing for a bucket without rules.
+func (s *Service) parsePolicy(bucket *metadata.Bucket) (*lifecycle.Policy, error) {
+	var configuration metadata.BucketConfiguration
+	if err := bucket.DecodeConfiguration(&configuration); err != nil {
+		return nil, err
+	}
+	if len(configuration.Lifecycle) == 0 {
+		return &lifecycle.Policy{}, nil
+	}
+	return lifecycle.ParsePolicy(configuration.Lifecycle, s.config.Day)
+}
+
 func (s *Service) sweepBucket(ctx context.Context, name string, span keys.Span) error {
 	err := s.config.Metadata.RunInCurrentBucket(ctx, name, func(bucket *metadata.Bucket) error {
-		var configuration metadata.BucketConfiguration
-		if err := bucket.DecodeConfiguration(&configuration); err != nil || len(configuration.Lifecycle) == 0 {
-			return err
-		}
-		policy, err := lifecycle.ParsePolicy(configuration.Lifecycle, s.config.Day)
+		policy, err := s.parsePolicy(bucket)
 		if err != nil {
 			return err
 		}
@@ -145,6 +153,7 @@ func (s *sweep) scanSpan(ctx context.Context, swept *tableSweep, span keys.Span,
 		if err != nil {
 			return err
 		}
+		s.scannedRows.Add(float64(len(page.Rows)))
 		if s.now = s.getSweepTime(); s.now == 0 {
 			return errSuspended
 		}
@@ -165,14 +174,13 @@ func (s *sweep) scanSpan(ctx context.Context, swept *tableSweep, span keys.Span,
 	return nil
 }
 
-func (s *sweep) readPage(ctx context.Context, rowTable journal.Table, span keys.Span) (*metadata.ReadResponse, error) {
+func (s *Service) readPage(ctx context.Context, rowTable journal.Table, span keys.Span) (*metadata.ReadResponse, error) {
 	readContext, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	page, err := s.config.Metadata.Read(readContext, table.NewPageRequest(rowTable, span))
 	if err != nil {
 		return nil, err
 	}
-	s.scannedRows.Add(float64(len(page.Rows)))
 	return page, s.config.Throttle.Wait(ctx, flow.DirectionOut, page.SizeVT())
 }
 
@@ -193,7 +201,7 @@ func (s *sweep) commitEntry(ctx context.Context, entry []expiration) (hasConflic
 	for index, result := range s.config.Metadata.CommitUnderConfiguration(ctx, s.bucket, commands) {
 		switch {
 		case result == nil:
-			s.expiredCounts.WithLabelValues(entry[index].kind.metricLabel).Inc()
+			s.countExpiration(entry[index].kind)
 			s.auditExpiration(&entry[index], http.StatusNoContent, "")
 		case errors.Is(result, metadata.ErrOutcomeUnknown):
 			// If the command was applied, the next sweep finds nothing to record.
@@ -201,11 +209,20 @@ func (s *sweep) commitEntry(ctx context.Context, entry []expiration) (hasConflic
 			err = result
 		case errors.Is(result, metadata.ErrObjectReplaced):
 			hasConflict = true
+		case errors.Is(result, metadata.ErrConflict): // The upload has a recent part.
 		case !errors.Is(result, metadata.ErrNoSuchUpload) && !errors.Is(result, metadata.ErrPreconditionFailed):
 			err = result
 		}
 	}
 	return hasConflict, err
+}
+
+func (s *Service) countExpiration(kind *expirationKind) {
+	if kind == kindIdleUpload {
+		s.idleUploadCount.Inc()
+	} else {
+		s.expiredCounts.WithLabelValues(kind.metricLabel).Inc()
+	}
 }
 
 func (s *sweep) auditExpiration(expired *expiration, status int, errorCode string) {

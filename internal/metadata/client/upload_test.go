@@ -3,13 +3,11 @@ package client_test
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/metadata"
-	"github.com/tyto-store/tyto/internal/topology"
 )
 
 func (f *fixture) requireNoUpload(key, id string) {
@@ -110,28 +108,6 @@ func TestUploadWithManyPartsIsReadInPages(t *testing.T) {
 			require.True(t, part.EqualVT(byRange[index]) && summary.EqualVT(byIndex[index]), "part %d", part.Number)
 		}
 		require.True(t, f.isPartLive("key", expected[partCount-1]))
-	})
-}
-
-func TestOnlyIdleUploadsAndThoseOfDeletedBucketsExpire(t *testing.T) {
-	runInCluster(t, []string{"m"}, func(f *fixture) {
-		idleSince, activePart := time.Now().Add(time.Second), makePart(1, 1, 1)
-		activePart.ModifiedTime = idleSince.UnixMilli() + 1
-		f.createUpload("active", "id", activePart)
-		f.createUpload("stale", "id", makePart(1, 2, 1))
-		time.Sleep(2 * time.Second)
-		f.createUpload("young", "id")
-		requireExpired := func(expected int) {
-			actual, err := f.other.ExpireUploads(f.ctx, &topology.Shard{}, &metadata.ActivityTime{UnixMilliseconds: idleSince.UnixMilli(), Epoch: 1})
-			require.NoError(t, err)
-			require.Equal(t, expected, actual)
-		}
-		requireExpired(1)
-		f.requireNoUpload("stale", "id")
-
-		require.NoError(t, f.client.DeleteBucket(f.ctx, bucketName))
-		requireExpired(2)
-		require.False(t, f.isPartLive("active", activePart))
 	})
 }
 

@@ -17,7 +17,7 @@ const maxParallelShards = 16
 // maxStepFrames bounds the frames that one request checks, and the moves in flight. A shard's clients wait behind each such step.
 const maxStepFrames = 64
 
-// maxUploadsPerEntry bounds the work of one journal entry: an expiry or a move reads up to 10,000 rows of an upload.
+// maxUploadsPerEntry bounds the work of one journal entry: a move reads up to 10,000 rows of an upload.
 const maxUploadsPerEntry = 8
 
 // Shards is the part of the metadata client that a Reclaimer uses.

@@ -71,7 +71,8 @@ var findingTemplates = [causeCount]Finding{
 		Action: "Check the status on a node that this one does not reach. If the cluster works there, repair the network. " +
 			`Otherwise start the missing nodes; if they will not return, follow "A shard without a leader" in docs/operations.md.`},
 	causeLostData: {Severity: SeverityCritical, Title: "Data is lost",
-		Action: "Bring back any absent node or disk. 'tyto lost' lists the objects: write them again, or delete them."},
+		Action: "Erase no disk, and bring back any absent node or failed disk. 'tyto lost' lists the objects. " +
+			"If no disk returns, write them again, or delete them."},
 	causeLostMasterKey: {Severity: SeverityCritical, Title: "A master key is missing",
 		Action: "Restore it to every --master-key-file. If it is gone for good, delete the objects that 'tyto lost' lists, " +
 			`replace the access keys, and follow "A missing or wrong key" in docs/encryption.md.`},
@@ -82,9 +83,9 @@ var findingTemplates = [causeCount]Finding{
 	causeFullDisks: {Severity: SeverityCritical, Title: "Writes are refused: the disks are full",
 		Action: "Delete objects or add disks. Reads and deletions continue."},
 	causeTooFewZones: {Severity: SeverityCritical, Title: "Writes are refused: fewer than two zones can store them",
-		Action: "Start or add nodes, and replace the failed disks."},
+		Action: "Start or add nodes, and follow the advice for any failed disk."},
 	causeUnreachableData: {Severity: SeverityCritical, Title: "Some data has no reachable copy",
-		Action: "Start the nodes that are down, and do not erase their disks."},
+		Action: "Start the nodes that are down, bring back any failed disk, and erase no disk."},
 	causeMissingMasterKey: {Severity: SeverityCritical, Title: "Some nodes lack a master key",
 		Action: "Give every node the same --master-key-file."},
 	causeNoSpareVoter: {Severity: SeverityCritical,
@@ -94,7 +95,8 @@ var findingTemplates = [causeCount]Finding{
 	causeDownNodes: {Severity: SeverityWarning,
 		Action: "Start each node that is down. If one will not return, add a node to its zone and run 'tyto decommission NAME'."},
 	causeSilentNodes: {Severity: SeverityWarning, Action: "Check their processes, and the network between them and this node."},
-	causeFailedDisks: {Severity: SeverityWarning, Action: "One node at a time: stop it, mount an empty disk at the same path, and start it."},
+	causeFailedDisks: {Severity: SeverityWarning,
+		Action: "One node at a time: stop it, mount an empty disk at the same path, and start it. Keep the failed disk until the status is healthy."},
 	causeRefusingNodes: {Severity: SeverityWarning, Title: "Some nodes refuse connections",
 		Action: "Correct their settings or the network, and restart them."},
 	causeLowSpace:    {Severity: SeverityWarning, Action: "Delete objects or add disks before writes are refused."},

@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,6 +57,36 @@ func TestFailedAndFillingDisksAreFindingsOfAHealthyCluster(t *testing.T) {
 	require.True(t, status.Healthy)
 	require.Equal(t, []string{"warning: 2 disks need replacing", "warning: 1 disk is short of space", "notice: Disks share a device"}, listTitles(status.Findings))
 	require.Equal(t, Capacity{TotalBytes: 7000, AvailableBytes: 6*500 + 99, DiskCount: 8}, status.Capacity)
+}
+
+func TestReplacementIsAdvisedOnlyIfTheOtherDisksHaveAllData(t *testing.T) {
+	for name, test := range map[string]struct {
+		summary       *repair.Summary
+		lacksLeader   bool
+		isReplaceable bool
+	}{
+		"one copy":        {summary: &repair.Summary{BytesByCopyCount: []uint64{0, 1}, UnderReplicatedBytes: 1}, isReplaceable: true},
+		"lost":            {summary: &repair.Summary{BytesByCopyCount: []uint64{1}, UnderReplicatedBytes: 1, UnrecoverableCount: 1}},
+		"unreachable":     {summary: &repair.Summary{BytesByCopyCount: []uint64{1}, UnderReplicatedBytes: 1}},
+		"unsealed extent": {summary: &repair.Summary{UnsealedCount: 1}},
+		"unchecked disk":  {summary: &repair.Summary{UncheckedDiskCount: 1}},
+		"no leader":       {summary: &repair.Summary{}, lacksLeader: true},
+	} {
+		reports := newReports("a1", "a2", "a3", "b1")
+		reports.Map.Nodes[4].Disks[0].State = topology.DiskState_DISK_STATE_FAILED
+		if test.lacksLeader {
+			reports.Heartbeats[9].Shards = nil
+		}
+		status := BuildStatus(reports)
+		status.addRedundancy(test.summary)
+		status.protectAbsentDisks(test.summary.UnsealedCount > 0)
+		for _, advice := range []string{"needs replacing", "mount an empty disk", "add three empty ones", "tyto decommission"} {
+			require.Equal(t, test.isReplaceable, strings.Contains(fmt.Sprint(status.Findings), advice), "%s: %s", name, advice)
+		}
+		if name == "lost" || name == "unreachable" {
+			require.NotContains(t, fmt.Sprint(status.Findings), "Wait for repair", name)
+		}
+	}
 }
 
 func TestRefusedWritesAreCritical(t *testing.T) {

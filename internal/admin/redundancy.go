@@ -78,6 +78,7 @@ func GetStatus(ctx context.Context, backend Backend) (*Status, error) {
 		status.addWarning(causeNoErasureCoding, "data keeps five copies, because erasure coding needs three separate disks on two or more nodes in each zone")
 	}
 	status.checkWritableZones(topology.NewSnapshot(reports.Map), func(node topology.NodeID) bool { return reports.Heartbeats[node] != nil })
+	status.protectAbsentDisks(summary.UnsealedCount > 0)
 	status.Healthy = len(status.Problems) == 0
 	return status, nil
 }

@@ -154,6 +154,26 @@ func TestSlowUploadIsShownWhileItRuns(t *testing.T) {
 	require.Empty(t, evaluate[string](browser, "document.querySelector('#putLatency + svg path').getAttribute('d')"), "a transfer is no latency")
 }
 
+func TestFailedDisksWithTheOnlyCopiesAreNotToBeReplaced(t *testing.T) {
+	cluster, browser := startConsole(t)
+	input := &s3.PutObjectInput{Bucket: aws.String("lake"), Key: aws.String("key"), Body: bytes.NewReader(make([]byte, 1<<20))}
+	_, err := createBucket(t, cluster).PutObject(t.Context(), input)
+	require.NoError(t, err)
+	output, err := runCommand(t, cluster, "scrub") // Closes the extents.
+	require.NoError(t, err, output)
+	for _, disk := range []string{"0", "1"} {
+		cluster.InjectFault(admin.Fault{Action: admin.FaultFailDisk, Disk: disk}, devcluster.AllNodes)
+	}
+
+	browser.waitForHeadline("bad", "Data is lost")
+	browser.waitForText("body", "18 disks have failed")
+	output, _ = runCommand(t, cluster, "status")
+	for _, text := range []string{output, evaluate[string](browser, "document.body.textContent")} {
+		require.Contains(t, text, "Erase and discard no disk")
+		require.NotRegexp(t, "replacing|mount an empty disk|Wait for repair", text)
+	}
+}
+
 func TestLostObjectsAreNamed(t *testing.T) {
 	const key = `<img src="x" onerror="document.title='markup'"> & "quotes"`
 	cluster, browser := startConsole(t)

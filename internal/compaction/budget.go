@@ -4,18 +4,37 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // maxDeferredCandidates bounds the candidates that a pass collects before it calls startDeferred.
 const maxDeferredCandidates = 256
+
+// errSpaceTaken is the refusal of an exclusive evacuation that has copied nothing.
+var errSpaceTaken = errors.New("the space for the evacuation was used while it was queued")
+
+// spaceEffect says when an evacuation returns the space that its copies take.
+type spaceEffect int
+
+const (
+	// effectFrees returns it with the deletion of the source. The repair of damage also has this value, because it precedes writes.
+	effectFrees spaceEffect = iota
+	// effectExpands replaces fragments by replicas, and returns it once those are encoded.
+	effectExpands
+	// effectMoves replaces fragments for a decommission, and may never return it.
+	effectMoves
+)
 
 // candidate is an extent that qualifies for evacuation. Its liveBytes, an estimate, exist twice until it is deleted.
 // Evacuations that together exhaust the disks would all fail, and free nothing.
@@ -23,22 +42,37 @@ type candidate struct {
 	shard     topology.ShardID
 	row       *extent.Row
 	liveBytes int64
+	effect    spaceEffect
 	// isExclusive means that liveBytes exceed the leader's share of the space.
 	isExclusive bool
 	// skipsDeletion means that the extent may grow, and is evacuated only because it has the source of a lost move.
 	skipsDeletion bool
+	// isUnpinned means that this node has already evacuated the extent, and has waited for its downloads. That holds until
+	// the journal.HashRebuilds differs from rebuildHash.
+	isUnpinned  bool
+	rebuildHash uint64
 	// isMerge means that the extent is rewritten for its encoding. With isLocal the leader does that, so that several go into one.
 	isMerge, isLocal bool
 }
 
-// getCapacity returns how many bytes the disks can take by the map, if each keeps getReserve(its size) free.
-// The write replicas need two disks in each of two zones.
-func (s *Service) getCapacity(getReserve func(totalBytes uint64) uint64) int64 {
-	snapshot := s.config.View.Snapshot()
+// getCapacity returns how many live bytes evacuations with effect can copy, by the map.
+func (s *Service) getCapacity(effect spaceEffect, usesReserve bool) int64 {
+	// The write replicas need two disks in each of two zones, and an encoding needs every zone.
+	getReserve, zoneCount := disk.GetReserve, 2
+	switch {
+	case effect == effectMoves:
+		getReserve = disk.GetMoveReserve
+	case effect == effectExpands && usesReserve:
+		getReserve, zoneCount = disk.GetCompactionReserve, topology.ZoneCount
+	case effect == effectExpands:
+		zoneCount = topology.ZoneCount
+	case usesReserve:
+		getReserve = disk.GetJournalReserve
+	}
 	sums, maxima := make(map[string]uint64), make(map[string]uint64)
-	for _, node := range snapshot.Nodes {
+	for _, node := range s.config.View.Snapshot().Nodes {
 		for _, entry := range node.Disks {
-			if !s.extents.IsReachable(entry.Id) {
+			if node.Draining || !s.extents.IsReachable(entry.Id) {
 				continue
 			}
 			if entry.TotalBytes == 0 {
@@ -48,21 +82,52 @@ func (s *Service) getCapacity(getReserve func(totalBytes uint64) uint64) int64 {
 			sums[node.Zone], maxima[node.Zone] = sums[node.Zone]+usableBytes, max(maxima[node.Zone], usableBytes)
 		}
 	}
-	capacities := []uint64{0, 0}
+	capacities := make([]uint64, zoneCount)
 	for zone, sum := range sums {
 		capacities = append(capacities, min(sum/2, sum-maxima[zone]))
 	}
 	slices.Sort(capacities)
-	return int64(capacities[len(capacities)-2])
+	return int64(capacities[len(capacities)-zoneCount])
 }
 
-// fitsShare reports whether next and the running evacuations fit in this node's share of capacity. Every node may be a leader.
-func (s *Service) fitsShare(next candidate, capacity int64) bool {
-	return next.liveBytes == 0 || s.admittedBytes.Load()+next.liveBytes <= capacity/int64(len(s.config.View.Snapshot().Nodes))
+// countShares returns the number of parts into which the leaders divide a capacity. While the extent table has few
+// shards, they together take half of it.
+func (s *Service) countShares() int64 {
+	snapshot, shardCount := s.config.View.Snapshot(), 0
+	for _, shard := range snapshot.Shards {
+		if !keys.GetExtentSpan().Intersect(routing.GetSpan(shard)).IsEmpty() {
+			shardCount++
+		}
+	}
+	return int64(min(len(snapshot.Nodes), cmp.Or(2*shardCount, math.MaxInt)))
 }
 
-// startDeferred starts the candidates that need the disks' reserves, fewest live bytes first. It leaves to the next pass
-// those that do not fit within deferralIntervals. One that exceeds the node's share is exclusive.
+// getRequiredBytes returns the live bytes of next and of this node's earlier evacuations that count against it.
+func (s *Service) getRequiredBytes(next candidate) int64 {
+	return next.liveBytes + s.admittedBytes.Load() + s.expansions.sumBytes(next.effect)
+}
+
+// fitsShare reports whether getRequiredBytes fit in this node's share of the capacity.
+func (s *Service) fitsShare(next candidate, usesReserve bool) bool {
+	return next.liveBytes == 0 || s.getRequiredBytes(next) <= s.getCapacity(next.effect, usesReserve)/s.countShares()
+}
+
+// admitBytes counts next against the budget. The caller calls endEvacuation when the worker has succeeded or failed, and
+// endReclamation when it has deleted the extent or has given up.
+func (s *Service) admitBytes(next candidate) (endEvacuation, endReclamation func()) {
+	reportDelay := spaceReportIntervals * s.config.Interval
+	if next.effect != effectFrees {
+		added := s.expansions.addExpansion(next.liveBytes)
+		return func() { s.expansions.endExpansion(added, time.Now().Add(reportDelay)) }, func() {}
+	}
+	s.admittedBytes.Add(next.liveBytes)
+	releaseBytes := sync.OnceFunc(func() { s.admittedBytes.Add(-next.liveBytes) })
+	// A pin can delay the deletion without bound.
+	return func() { time.AfterFunc(reportDelay, releaseBytes) }, releaseBytes
+}
+
+// startDeferred starts the candidates that exceed the node's share of the space outside the reserves, fewest live bytes first.
+// It leaves to the next pass those that do not fit within deferralIntervals.
 func (s *Service) startDeferred(candidates []candidate) error {
 	// An extent without an intact replica can fail in every pass, and would use up the time of those behind it.
 	getRank := func(next candidate) int64 {
@@ -72,10 +137,19 @@ func (s *Service) startDeferred(candidates []candidate) error {
 		return next.liveBytes
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(getRank(a), getRank(b)) })
+	// Expansions run in batches. Otherwise their copies would keep the reserves in use, and the disks full, until the last one ends.
+	startsBatch := s.expansions.isEmpty()
 	for deadline := time.Now().Add(deferralIntervals * s.config.Interval); len(candidates) > 0 && time.Now().Before(deadline); {
-		next, capacity, isIdle := candidates[0], s.getCapacity(disk.GetJournalReserve), s.admittedBytes.Load() == 0
-		switch fitsShare := s.fitsShare(next, capacity); {
-		case isIdle && !s.mayFinish(next, capacity):
+		next, fitsShare := candidates[0], s.fitsShare(candidates[0], true)
+		isIdle := s.admittedBytes.Load() == 0 && (next.effect == effectFrees || s.expansions.isEmpty())
+		switch {
+		case next.effect != effectFrees && (!startsBatch || !isIdle && !fitsShare):
+			// A wait would delay the next pass, which starts the encodings that free the space.
+			candidates = candidates[1:]
+		case isIdle && !s.mayFinish(&next):
+			if s.isCold(next.row) {
+				s.enqueueColdExtent(next) // Its fragments need a fraction of that space on each disk.
+			}
 			candidates = candidates[1:]
 		case isIdle || fitsShare:
 			next.isExclusive = !fitsShare
@@ -90,9 +164,10 @@ func (s *Service) startDeferred(candidates []candidate) error {
 	return nil
 }
 
-// mayFinish measures an extent that fits in capacity only by its estimate, or has none. The copies of an evacuation
-// that stops halfway are live, and would keep the reserves.
-func (s *Service) mayFinish(next candidate, capacity int64) bool {
+// mayFinish measures the liveBytes of an extent that fits in the capacity only by its estimate, or has none. The copies
+// of an evacuation that stops halfway are live, and would keep the reserves.
+func (s *Service) mayFinish(next *candidate) bool {
+	capacity := s.getCapacity(next.effect, true) - s.expansions.sumBytes(next.effect)
 	switch {
 	case int64(next.row.Length) <= capacity:
 		return true
@@ -100,8 +175,13 @@ func (s *Service) mayFinish(next candidate, capacity int64) bool {
 		return false
 	}
 	deadShare, _, err := s.measureDeadShare(extent.ID(next.row.Id))
-	// Only an evacuation can free an extent whose frames cannot be listed.
-	return err != nil && !errors.Is(err, errPartialMeasurement) || int64((1-deadShare)*float64(next.row.Length)) <= capacity
+	if err != nil && !errors.Is(err, errPartialMeasurement) {
+		// Only an evacuation can free an extent whose frames cannot be listed.
+		next.liveBytes = min(next.liveBytes, capacity)
+		return next.effect == effectFrees
+	}
+	next.liveBytes = int64((1 - deadShare) * float64(next.row.Length))
+	return next.liveBytes <= capacity
 }
 
 // findExclusiveWorker returns the address to which all leaders send their exclusive evacuations.
@@ -114,13 +194,17 @@ func (s *Service) findExclusiveWorker() string {
 	return s.config.Transport.Address()
 }
 
-// runExclusive starts evacuate when the space that the previous call used should be free again: after the leader
-// has deleted its extent, or after the partial copies of a call that lacked space have been reclaimed.
-func (s *Service) runExclusive(ctx context.Context, evacuate func() error) error {
+// runExclusive starts the evacuation when the space that the previous call used should be free again: after the leader has deleted
+// its extent, or after the partial copies of a call that lacked space have been reclaimed. An expansion keeps its space for longer.
+func (s *Service) runExclusive(ctx context.Context, request *EvacuateRequest) error {
 	if err := s.exclusiveSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	err := evacuate()
+	if capacity := s.getCapacity(spaceEffect(request.SpaceEffect), true); request.LiveBytes > capacity {
+		s.exclusiveSlot.Release(1)
+		return fmt.Errorf("%w: %d live bytes exceed the capacity of %d", errSpaceTaken, request.LiveBytes, capacity)
+	}
+	err := s.runEvacuation(ctx, request)
 	delay := s.config.Interval + 2*s.config.Interval/pinPollsPerInterval
 	if errors.Is(err, extent.ErrClusterFull) {
 		delay = deferralIntervals * s.config.Interval

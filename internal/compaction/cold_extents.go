@@ -10,10 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/encoder"
-	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/repair/rows"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -64,6 +62,8 @@ type coldLimits struct {
 	coldTime, overdueTime int64
 	// epochCount is the least age of a cold extent in epochs, so that a clock that is ahead does not encode recent data (I14).
 	epochCount uint32
+	// isMergedOnly means that the disks have space only for the encodings that earlier rewrites still need.
+	isMergedOnly bool
 }
 
 // beginColdPass decides whether this pass encodes. A merge would lower the redundancy if no encoding could follow it.
@@ -71,7 +71,7 @@ func (s *Service) beginColdPass(isUnchecked bool) {
 	snapshot, age := s.config.View.Snapshot(), s.config.EncodeAfter
 	s.cold.turns.beginPass()
 	s.cold.slotCount.Store(int64(extent.CountFragmentSlots(snapshot)))
-	if s.cold.small = nil; age == 0 || isUnchecked || !s.encoder.HasPlacement() {
+	if s.cold.small = nil; age == 0 || isUnchecked || !s.encoder.HasPlacement(true) {
 		s.cold.limits.Store(nil)
 		return
 	}
@@ -85,7 +85,7 @@ func (s *Service) beginColdPass(isUnchecked bool) {
 		age = min(age, lowSpaceEncodeAfter)
 	}
 	coldTime := s.config.Clock.Wall().Add(-age)
-	limits := &coldLimits{coldTime: coldTime.Unix(), overdueTime: coldTime.Add(-age).Unix()}
+	limits := &coldLimits{coldTime: coldTime.Unix(), overdueTime: coldTime.Add(-age).Unix(), isMergedOnly: !s.encoder.HasPlacement(false)}
 	if interval := s.config.Retention.EpochInterval; interval > 0 && age > 0 {
 		limits.epochCount = uint32(age.Round(interval) / interval)
 	}
@@ -96,7 +96,12 @@ func (s *Service) beginColdPass(isUnchecked bool) {
 func (s *Service) isCold(row *extent.Row) bool {
 	limits, snapshot := s.cold.limits.Load(), s.config.View.Snapshot()
 	return limits != nil && encoder.IsEncodable(snapshot, row) &&
-		(row.IsMerged || row.ClosedTime <= limits.coldTime && extent.ID(row.Id).Epoch()+limits.epochCount <= snapshot.Epoch)
+		(row.IsMerged || !limits.isMergedOnly && row.ClosedTime <= limits.coldTime && extent.ID(row.Id).Epoch()+limits.epochCount <= snapshot.Epoch)
+}
+
+// mayExpand reports whether replicas that replace fragments now would be encoded again. A pass can outlast the start of an outage.
+func (s *Service) mayExpand() bool {
+	return s.cold.limits.Load() != nil && s.encoder.HasPlacement(false)
 }
 
 // estimateTurns divides the encoded extents among consecutive passes. A pass that estimated all of a leader's 500,000
@@ -152,7 +157,9 @@ func (s *Service) examineColdExtent(next candidate) {
 	if !s.isCold(next.row) {
 		return
 	}
-	if next.row.IsMerged || next.liveBytes >= s.config.MinEncodedLength {
+	// Small disks have short extents, which a merge cannot lengthen.
+	minLength := min(s.config.MinEncodedLength, int64(extent.GetMaxLength(s.config.View.Snapshot())/2))
+	if next.row.IsMerged || next.liveBytes >= minLength {
 		s.enqueueColdExtent(next)
 		return
 	}
@@ -162,7 +169,7 @@ func (s *Service) examineColdExtent(next candidate) {
 	for _, small := range s.cold.small {
 		liveBytes += small.liveBytes
 	}
-	if liveBytes >= s.config.MinEncodedLength || len(s.cold.small) >= maxMergedCount {
+	if liveBytes >= minLength || len(s.cold.small) >= maxMergedCount {
 		s.enqueueSmallExtents()
 	}
 }
@@ -208,8 +215,7 @@ func (s *Service) processColdExtents() {
 // processColdExtent encodes next, or starts its merge.
 func (s *Service) processColdExtent(next candidate) error {
 	id := extent.ID(next.row.Id)
-	if _, isReclaiming := s.reclaiming.Load(next.row.Id); isReclaiming ||
-		!slices.ContainsFunc(metadata.GetLedExtentShards(s.config.GetStore()), func(shard *topology.Shard) bool { return shard.Id == next.shard }) {
+	if _, isReclaiming := s.reclaiming.Load(next.row.Id); isReclaiming || !s.collectLedShards()[next.shard] {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, stepTimeout)
@@ -225,11 +231,13 @@ func (s *Service) processColdExtent(next candidate) error {
 		return err
 	}
 	if next.row = row; next.isMerge || hasExcessPadding(row, sample) {
-		if next.isMerge = true; s.fitsShare(next, s.getCapacity(disk.GetReserve)) {
+		if next.isMerge = true; s.fitsShare(next, false) {
 			return s.startReclamation(next)
 		}
 	}
-	s.reclaiming.Store(row.Id, next.shard)
+	if _, isClaimed := s.reclaiming.LoadOrStore(row.Id, next.shard); isClaimed {
+		return nil
+	}
 	if err = s.requestEncoding(row); err == nil {
 		s.reclaiming.Delete(row.Id)
 		return nil

@@ -24,15 +24,23 @@ func (f *fixture) waitUntilEncoded(rowCount int, replaced ...extent.ID) []*exten
 			return !row.IsEncoded() || slices.Contains(replaced, extent.ID(row.Id))
 		})
 	})
+	f.dropEncodedReplicas()
+	f.requireContent()
+	return f.listUsedRows()
+}
+
+// dropEncodedReplicas does the part of repair.
+func (f *fixture) dropEncodedReplicas() {
 	for _, row := range f.listUsedRows() {
+		if !row.IsEncoded() || len(row.Disks) == 0 {
+			continue
+		}
 		require.NoError(f.t, f.extents.Table.UpdateExtent(f.t.Context(), extent.ID(row.Id), func(row *extent.Row) (*extent.Row, error) {
-			row.Disks = nil
+			row.Disks, row.IncompleteDisks = nil, nil
 			return row, nil
 		}))
 		require.NoError(f.t, f.extents.Nodes[0].Client.DeleteReplicas(f.t.Context(), &extent.Row{Id: row.Id, Length: row.Length, Disks: row.Disks}))
 	}
-	f.requireContent()
-	return f.listUsedRows()
 }
 
 func TestColdExtentsAreMergedEncodedAndCompacted(t *testing.T) {

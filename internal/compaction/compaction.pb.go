@@ -29,7 +29,10 @@ type EvacuateRequest struct {
 	// The copies may need all of the disks' reserves, so the worker runs one such request at a time.
 	IsExclusive bool `protobuf:"varint,2,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
 	// The extent is mostly live, and is rewritten for its encoding. That does not take precedence over clients.
-	IsMerge       bool `protobuf:"varint,56,opt,name=is_merge,json=isMerge,proto3" json:"is_merge,omitempty"`
+	IsMerge bool `protobuf:"varint,56,opt,name=is_merge,json=isMerge,proto3" json:"is_merge,omitempty"`
+	// With is_exclusive, the worker refuses the request if live_bytes no longer fit. space_effect is a compaction.spaceEffect.
+	LiveBytes     int64  `protobuf:"varint,3,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	SpaceEffect   uint32 `protobuf:"varint,4,opt,name=space_effect,json=spaceEffect,proto3" json:"space_effect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +88,20 @@ func (x *EvacuateRequest) GetIsMerge() bool {
 	return false
 }
 
+func (x *EvacuateRequest) GetLiveBytes() int64 {
+	if x != nil {
+		return x.LiveBytes
+	}
+	return 0
+}
+
+func (x *EvacuateRequest) GetSpaceEffect() uint32 {
+	if x != nil {
+		return x.SpaceEffect
+	}
+	return 0
+}
+
 // EncodeRequest makes one attempt to erasure-code an extent, if its row and the disks allow that.
 type EncodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -134,11 +151,14 @@ var File_internal_compaction_compaction_proto protoreflect.FileDescriptor
 
 const file_internal_compaction_compaction_proto_rawDesc = "" +
 	"\n" +
-	"$internal/compaction/compaction.proto\x12\x0ftyto.compaction\x1a\x1cinternal/extent/extent.proto\"s\n" +
+	"$internal/compaction/compaction.proto\x12\x0ftyto.compaction\x1a\x1cinternal/extent/extent.proto\"\xb5\x01\n" +
 	"\x0fEvacuateRequest\x12\"\n" +
 	"\x03row\x18\x01 \x01(\v2\x10.tyto.extent.RowR\x03row\x12!\n" +
 	"\fis_exclusive\x18\x02 \x01(\bR\visExclusive\x12\x19\n" +
-	"\bis_merge\x188 \x01(\bR\aisMerge\",\n" +
+	"\bis_merge\x188 \x01(\bR\aisMerge\x12\x1d\n" +
+	"\n" +
+	"live_bytes\x18\x03 \x01(\x03R\tliveBytes\x12!\n" +
+	"\fspace_effect\x18\x04 \x01(\rR\vspaceEffect\",\n" +
 	"\rEncodeRequest\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentIdB0Z.github.com/tyto-store/tyto/internal/compactionb\x06proto3"
 

@@ -28,6 +28,8 @@ func (m *EvacuateRequest) CloneVT() *EvacuateRequest {
 	r := new(EvacuateRequest)
 	r.IsExclusive = m.IsExclusive
 	r.IsMerge = m.IsMerge
+	r.LiveBytes = m.LiveBytes
+	r.SpaceEffect = m.SpaceEffect
 	if rhs := m.Row; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *extent.Row }); ok {
 			r.Row = vtpb.CloneVT()
@@ -77,6 +79,12 @@ func (this *EvacuateRequest) EqualVT(that *EvacuateRequest) bool {
 		return false
 	}
 	if this.IsExclusive != that.IsExclusive {
+		return false
+	}
+	if this.LiveBytes != that.LiveBytes {
+		return false
+	}
+	if this.SpaceEffect != that.SpaceEffect {
 		return false
 	}
 	if this.IsMerge != that.IsMerge {
@@ -152,6 +160,16 @@ func (m *EvacuateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.SpaceEffect != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpaceEffect))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.LiveBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LiveBytes))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.IsExclusive {
 		i--
@@ -245,6 +263,12 @@ func (m *EvacuateRequest) SizeVT() (n int) {
 	}
 	if m.IsExclusive {
 		n += 2
+	}
+	if m.LiveBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LiveBytes))
+	}
+	if m.SpaceEffect != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpaceEffect))
 	}
 	if m.IsMerge {
 		n += 3
@@ -359,6 +383,44 @@ func (m *EvacuateRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsExclusive = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LiveBytes", wireType)
+			}
+			m.LiveBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LiveBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpaceEffect", wireType)
+			}
+			m.SpaceEffect = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpaceEffect |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 56:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsMerge", wireType)
@@ -555,6 +617,44 @@ func (m *EvacuateRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsExclusive = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LiveBytes", wireType)
+			}
+			m.LiveBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LiveBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpaceEffect", wireType)
+			}
+			m.SpaceEffect = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpaceEffect |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 56:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsMerge", wireType)

@@ -28,7 +28,7 @@ func (s *Service) serveEvacuate(ctx context.Context, _ rpc.Peer, request *Evacua
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
 	if request.IsExclusive {
-		return &rpc.Empty{}, s.runExclusive(ctx, func() error { return s.runEvacuation(ctx, request) })
+		return &rpc.Empty{}, s.runExclusive(ctx, request)
 	}
 	return &rpc.Empty{}, s.runEvacuation(ctx, request)
 }

@@ -32,10 +32,12 @@ func (f *fixture) writeExtent(prefix string, objectCount, liveCount int) (id ext
 }
 
 // fillDisks leaves every disk with slightly less than its reserve.
-func (f *fixture) fillDisks() {
+func (f *fixture) fillDisks() { f.setAvailableBytes(testReserve - 1) }
+
+func (f *fixture) setAvailableBytes(byteCount uint64) {
 	for _, node := range f.extents.Nodes {
 		for _, device := range node.Disks {
-			device.SetUsage(testDiskSize, testReserve-1)
+			device.SetUsage(testDiskSize, byteCount)
 		}
 	}
 	f.publishSpace()
@@ -53,7 +55,7 @@ func (f *fixture) publishSpace() {
 				require.NoError(f.t, err)
 				require.GreaterOrEqual(f.t, usage.AvailableBytes, uint64(testJournalReserve), "disk %d", entry.Id)
 				entry.TotalBytes, entry.AvailableBytes, entry.State = usage.TotalBytes, usage.AvailableBytes, topology.DiskState_DISK_STATE_ACTIVE
-				if usage.AvailableBytes < testReserve {
+				if usage.IsFull() {
 					entry.State = topology.DiskState_DISK_STATE_FULL
 				}
 			}
@@ -79,6 +81,30 @@ func TestFullClusterReclaimsEveryExtentWithinItsReserve(t *testing.T) {
 		f.fillDisks()
 		f.startCompaction()
 		f.waitUntilAllReclaimed(ids)
+		f.requireContent()
+	})
+}
+
+// One extent with all these objects would have more live bytes than the reserves.
+func TestExtentsOnSmallDisksFitInTheReserves(t *testing.T) {
+	t.Parallel()
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.setAvailableBytes(testDiskSize / 2)
+		var ids []extent.ID
+		for index := range 48 {
+			ids = append(ids, f.putObject(fmt.Sprint("key", index), testObjectSize))
+		}
+		f.waitUntilClosed(ids[len(ids)-1])
+		for index := 0; index < len(ids); index += 3 {
+			f.deleteObject(fmt.Sprint("key", index))
+		}
+		f.fillDisks()
+		initialBytes := f.sumAvailableBytes()
+		f.startCompaction()
+		f.extents.WaitUntil(time.Minute, func() bool {
+			f.publishSpace()
+			return f.sumAvailableBytes() > initialBytes+8*5*testObjectSize
+		})
 		f.requireContent()
 	})
 }

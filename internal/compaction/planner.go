@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
-	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/journal"
@@ -44,6 +42,7 @@ var (
 func (s *Service) runPass() {
 	startTime, isComplete, hasUnreadableExtent := time.Now(), true, false
 	var deferred []candidate
+	var replicas replicaCounts
 	isUnchecked := s.config.GetLossState(s.ctx) == references.LossUnchecked
 	s.beginColdPass(isUnchecked)
 	defer s.finishColdPass()
@@ -56,13 +55,13 @@ func (s *Service) runPass() {
 				hasUnreadableExtent = true
 				s.hasUnreadableExtent.Store(true) // A pass can take many minutes.
 			}
+			s.countReplicas(row, &replicas)
 			next, err := s.examineExtent(shard.Id, row)
 			// The worker would refuse the deletion, so only the repair of a lost move is worth an evacuation.
-			isHeld := s.config.View.Snapshot().DeletionHold.Covers(extent.ID(row.Id).Epoch())
-			if next == nil || (isUnchecked || isHeld) && row.Length > 0 && !s.garbage.hasLostMove(extent.ID(row.Id)) {
+			if next == nil || (isUnchecked || s.isHeld(row)) && row.Length > 0 && !s.garbage.hasLostMove(extent.ID(row.Id)) {
 				return err
 			}
-			if s.fitsShare(*next, s.getCapacity(disk.GetReserve)) {
+			if s.fitsShare(*next, false) {
 				return s.startReclamation(*next)
 			}
 			if deferred = append(deferred, *next); len(deferred) == maxDeferredCandidates {
@@ -75,9 +74,14 @@ func (s *Service) runPass() {
 	}
 	if isComplete {
 		s.garbage.dropEntriesBefore(startTime)
+		s.expansions.finishPass(startTime, replicas)
 		s.hasUnreadableExtent.Store(hasUnreadableExtent)
 	}
 	s.logFailure("cannot start an evacuation", s.startDeferred(deferred))
+}
+
+func (s *Service) isHeld(row *extent.Row) bool {
+	return s.config.View.Snapshot().DeletionHold.Covers(extent.ID(row.Id).Epoch())
 }
 
 // examineExtent returns nil if row does not qualify, and an error only to end the pass.
@@ -105,11 +109,17 @@ func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row) (*candi
 		return nil, nil
 	}
 	// Only its deletion ends the report of an extent with a lost unit, however little of it is dead.
-	qualifies := deadShare >= s.getExtentThreshold(row) || s.lacksIntactReplica(row) || s.garbage.hasLostMove(extent.ID(row.Id)) || s.blocksDecommission(row)
+	isDamaged := s.lacksIntactReplica(row) || s.garbage.hasLostMove(extent.ID(row.Id))
+	hasGarbage := deadShare >= s.getExtentThreshold(row)
 	if row.State == extent.State_STATE_SEALED {
 		deadShare = 0 // It has no sample, and may be wholly live.
 	}
 	next := &candidate{shard: shard, row: row, liveBytes: int64((1 - deadShare) * float64(row.Length))}
+	qualifies := isDamaged || hasGarbage && (!row.IsEncoded() || s.classifyEncodedExtent(next))
+	// An expansion can wait for the snapshot window, so it serves a decommission only if a move lacks the space.
+	if s.blocksDecommission(row) && (!qualifies || next.effect == effectExpands && next.liveBytes <= s.getCapacity(effectMoves, false)) {
+		next.effect, qualifies = effectMoves, true
+	}
 	if !qualifies {
 		s.examineColdExtent(*next)
 		return nil, nil
@@ -117,21 +127,28 @@ func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row) (*candi
 	return next, nil
 }
 
-// startReclamation waits for a request slot, and returns an error only to end the pass.
+// startReclamation waits for a request slot, and returns an error only to end the pass. It skips an extent that this node
+// is already reclaiming or encoding.
 func (s *Service) startReclamation(next candidate) error {
 	if err := s.requestSlots.Acquire(s.ctx, 1); err != nil {
 		return err
 	}
 	row := next.row
-	s.reclaiming.Store(row.Id, next.shard)
-	s.admittedBytes.Add(next.liveBytes)
-	releaseBytes := sync.OnceFunc(func() { s.admittedBytes.Add(-next.liveBytes) })
+	if _, isClaimed := s.reclaiming.LoadOrStore(row.Id, next.shard); isClaimed {
+		s.requestSlots.Release(1)
+		return nil
+	}
+	if value, isTracked := s.retained.LoadAndDelete(row.Id); isTracked {
+		previous := value.(retainedExtent)
+		next.isUnpinned, next.rebuildHash = previous.row.Length == row.Length, previous.rebuildHash
+	}
+	endEvacuation, endReclamation := s.admitBytes(next)
 	s.workers.Go(func() {
 		defer s.reclaiming.Delete(row.Id)
-		defer releaseBytes()
+		defer endReclamation()
 		if err := s.reclaimExtent(next, func() {
 			s.requestSlots.Release(1)
-			time.AfterFunc(spaceReportIntervals*s.config.Interval, releaseBytes) // A pin can delay the deletion without bound.
+			endEvacuation()
 		}); err != nil && !errors.Is(err, errPinWaitCancelled) && !errors.Is(err, errRetained) {
 			s.metrics.failures.Inc()
 			s.logFailure("cannot reclaim an extent", err, "extent", extent.ID(row.Id))
@@ -226,24 +243,35 @@ func (s *Service) reclaimExtent(next candidate, onEvacuationEnd func()) error {
 		s.garbage.updateEntry(extent.ID(row.Id), func(entry *garbageEntry) { entry.hasLostMove, entry.isMeasured = false, false })
 		return nil
 	}
-	if err := s.fenceWriter(row); err != nil {
-		return fmt.Errorf("fence the writer in every shard: %w", err)
-	}
-	if !clock.Sleep(s.ctx, s.config.Interval) {
-		return s.ctx.Err()
-	}
-	if err := s.pins.waitUntilUnpinned(s.ctx, row.Id); err != nil {
-		return err
+	if !next.isUnpinned || next.rebuildHash != rebuildHash {
+		if err := s.waitUntilUnused(row); err != nil {
+			return err
+		}
 	}
 	if journal.HashRebuilds(s.config.View.Snapshot().Shards) != rebuildHash {
 		return errShardRebuilt
 	}
 	if mayMissFrames {
 		// A replica that was not read can have the source of a lost move. The orphan check reads it before it deletes it (I12).
-		_, err := s.deleteRow(row)
-		return err
+		_, err = s.deleteRow(row)
+	} else {
+		err = s.deleteExtent(row, rebuildHash)
 	}
-	return s.deleteExtent(row, rebuildHash)
+	if errors.Is(err, errRetained) {
+		s.trackRetainedExtent(retainedExtent{shard: next.shard, row: row, rebuildHash: rebuildHash})
+	}
+	return err
+}
+
+// waitUntilUnused returns nil once no writer can reference an evacuated extent, and no download needs it.
+func (s *Service) waitUntilUnused(row *extent.Row) error {
+	if err := s.fenceWriter(row); err != nil {
+		return fmt.Errorf("fence the writer in every shard: %w", err)
+	}
+	if !clock.Sleep(s.ctx, s.config.Interval) {
+		return s.ctx.Err()
+	}
+	return s.pins.waitUntilUnpinned(s.ctx, row.Id)
 }
 
 // checkFailedEvacuation returns cause only if the extent still has the disks of evacuated. A scan cannot
@@ -279,15 +307,16 @@ func (s *Service) requestEvacuation(next candidate) error {
 	if row.IsUnreferenced() && (row.Length == 0 || len(s.listReachableDisks(row)) == 0) {
 		return nil
 	}
-	address := s.config.Transport.Address()
+	address, request := s.config.Transport.Address(), &EvacuateRequest{Row: row, IsExclusive: next.isExclusive, IsMerge: next.isMerge}
 	if next.isExclusive {
+		request.LiveBytes, request.SpaceEffect = next.liveBytes, uint32(next.effect)
 		address = s.findExclusiveWorker()
 	} else if !next.isLocal {
 		address = s.chooseWorker(row)
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, evacuationTimeout)
 	defer cancel()
-	if _, err := evacuateMethod.Call(ctx, s.config.Transport, address, &EvacuateRequest{Row: row, IsExclusive: next.isExclusive, IsMerge: next.isMerge}); err != nil {
+	if _, err := evacuateMethod.Call(ctx, s.config.Transport, address, request); err != nil {
 		return fmt.Errorf("evacuation on %s: %w", address, err)
 	}
 	return nil

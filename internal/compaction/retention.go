@@ -6,13 +6,67 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// errRetained postpones a deletion. A pass after the retention evacuates the extent again.
+// errRetained postpones a deletion. After the retention the extent is evacuated again, because a copy may have been lost meanwhile.
 var errRetained = errors.New("the extent is retained for disk snapshots")
 
+// retainedExtent has been evacuated by this node's request at rebuildHash, and no download needs it.
+type retainedExtent struct {
+	shard       topology.ShardID
+	row         *extent.Row
+	rebuildHash uint64
+}
+
+// isRetained excepts a damaged extent, because only its deletion ends the report of a loss.
 func (s *Service) isRetained(row *extent.Row) bool {
-	return row.IsRetained(s.config.View.Snapshot(), s.config.Clock.Wall())
+	snapshot := s.config.View.Snapshot()
+	if !row.IsRetained(snapshot, s.config.Clock.Wall()) || s.lacksIntactReplica(row) {
+		return false
+	}
+	return row.GetLayout().CountCopies(snapshot, topology.FilterDisks(row.ListCompleteDisks(), func(id topology.DiskID) bool {
+		entry, _ := snapshot.FindDisk(id)
+		return entry.GetState() != topology.DiskState_DISK_STATE_FAILED
+	})) > 0
+}
+
+// trackRetainedExtent passes next to releaseRetainedExtents. After an error, a pass finds the extent.
+func (s *Service) trackRetainedExtent(next retainedExtent) {
+	ctx, cancel := context.WithTimeout(s.ctx, stepTimeout)
+	defer cancel()
+	row, err := s.config.Metadata.GetExtent(ctx, extent.ID(next.row.Id))
+	if err == nil && row.Length == next.row.Length {
+		next.row = row
+		s.retained.Store(row.Id, next)
+	}
+}
+
+// releaseRetainedExtents reclaims the extents whose retention has ended. Clients can fill a small disk before a pass would.
+func (s *Service) releaseRetainedExtents() {
+	isLed := s.collectLedShards()
+	for id, value := range s.retained.Range {
+		next := value.(retainedExtent)
+		if isLed[next.shard] && (s.isRetained(next.row) || s.isHeld(next.row)) {
+			continue
+		}
+		if isLed[next.shard] {
+			s.logFailure("cannot reclaim an extent after its retention", s.releaseRetainedExtent(next), "extent", extent.ID(next.row.Id))
+		}
+		s.retained.CompareAndDelete(id, next)
+	}
+}
+
+func (s *Service) releaseRetainedExtent(next retainedExtent) error {
+	ctx, cancel := context.WithTimeout(s.ctx, stepTimeout)
+	defer cancel()
+	row, err := s.config.Metadata.GetExtent(ctx, extent.ID(next.row.Id))
+	if errors.Is(err, extent.ErrNotFound) || err == nil && (row.Length != next.row.Length || s.mayGrow(row)) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return s.startReclamation(candidate{shard: next.shard, row: row})
 }
 
 // retainSource starts the retention of an extent again, once copies of its frames are durable and before records name them.
@@ -22,9 +76,6 @@ func (s *Service) retainSource(ctx context.Context, source *extent.Row) error {
 		return nil
 	}
 	retention.IsRecent = !source.IsMerged && !source.IsEncoded() && !s.isCold(source)
-	if retention.IsRecent && s.lacksIntactReplica(source) {
-		return nil // Only its deletion ends the report of a loss.
-	}
 	err := s.config.Metadata.UpdateExtent(ctx, extent.ID(source.Id), func(row *extent.Row) (*extent.Row, error) {
 		row.Retention = retention
 		return row, nil

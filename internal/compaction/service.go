@@ -14,7 +14,6 @@ import (
 	"context"
 	"log/slog"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,7 +48,7 @@ const (
 	fenceSweepIntervals  = 60
 	retryIntervals       = 3
 	deferralIntervals    = 6
-	// spaceReportIntervals outlasts the controller's delay in publishing a change of the free space.
+	// spaceReportIntervals outlasts the controller's delay in publishing a change of the free space, and the close of an extent.
 	spaceReportIntervals = 4
 
 	pinPollsPerInterval = 10
@@ -129,6 +128,10 @@ type Service struct {
 	reclaiming sync.Map
 	// admittedBytes is the sum of their live bytes, as far as the map's free space may not reflect the copies.
 	admittedBytes atomic.Int64
+	// expansions has those of the evacuations that do not free space at once.
+	expansions expansionTable
+	// retained maps the ID of each extent that waits only for the end of its retention to its retainedExtent.
+	retained sync.Map
 	// fenceSlot admits one walk over all shards, and guards fencedWatermark, which all are known to have reached.
 	fenceSlot       *semaphore.Weighted
 	fencedWatermark uint32
@@ -203,6 +206,7 @@ func (s *Service) Run(ctx context.Context) {
 	s.workers.Go(func() { s.repeat(layoutSweepIntervals*interval, s.dropUnusedLayouts) })
 	s.workers.Go(func() { s.repeat(fenceSweepIntervals*interval, s.raiseWatermarks) })
 	s.workers.Go(func() { s.repeat(interval, s.requestSearch) })
+	s.workers.Go(func() { s.repeat(interval/pinPollsPerInterval, s.releaseRetainedExtents) })
 	s.workers.Go(s.measureContinuously)
 	s.workers.Go(s.pollPins)
 	<-ctx.Done()
@@ -222,12 +226,21 @@ func (s *Service) pollPins() {
 
 // cancelWaitsAfterLeadershipLoss leaves the extents of a shard to its new leader, because this node may be isolated.
 func (s *Service) cancelWaitsAfterLeadershipLoss() {
-	shards := metadata.GetLedExtentShards(s.config.GetStore())
+	isLed := s.collectLedShards()
 	for id, shardID := range s.reclaiming.Range {
-		if !slices.ContainsFunc(shards, func(shard *topology.Shard) bool { return shard.Id == shardID.(topology.ShardID) }) {
+		if !isLed[shardID.(topology.ShardID)] {
 			s.pins.cancelWait(id.(uint64))
 		}
 	}
+}
+
+// collectLedShards returns the set of the extent table's shards that this node leads.
+func (s *Service) collectLedShards() map[topology.ShardID]bool {
+	isLed := make(map[topology.ShardID]bool)
+	for _, shard := range metadata.GetLedExtentShards(s.config.GetStore()) {
+		isLed[shard.Id] = true
+	}
+	return isLed
 }
 
 func (s *Service) repeat(interval time.Duration, task func()) {

@@ -14,6 +14,10 @@ const (
 	// than one part in spaceResolution. Both limit how often every node receives a new map.
 	spaceInterval   = 30 * time.Second
 	spaceResolution = 16
+	// lowSpaceInterval applies to a disk with less than one part in lowSpaceDivisor free. Its space decides which
+	// evacuations start, and which retentions end.
+	lowSpaceInterval = 2 * time.Second
+	lowSpaceDivisor  = 4
 )
 
 type observedNode struct {
@@ -48,8 +52,8 @@ type observations struct {
 	// majorityTime is nil unless a majority of the storage nodes has reported.
 	majorityTime *wallReading
 
-	lastPlan       clock.Instant
-	lastSpaceCheck clock.Instant
+	lastPlan                          clock.Instant
+	lastSpaceCheck, lastLowSpaceCheck clock.Instant
 }
 
 // newObservations takes over the downtimes that view has from the previous controller, so that a
@@ -178,6 +182,11 @@ func (o *observations) collectChanges(snapshot *topology.Snapshot, now clock.Ins
 	}
 	if now.Sub(o.lastSpaceCheck) > spaceInterval {
 		changes.diskSpace, o.lastSpaceCheck = findSpaceChanges(snapshot, heartbeats), now
+	} else if now.Sub(o.lastLowSpaceCheck) > lowSpaceInterval {
+		changes.diskSpace, o.lastLowSpaceCheck = findSpaceChanges(snapshot, heartbeats), now
+		maps.DeleteFunc(changes.diskSpace, func(_ topology.DiskID, report *DiskReport) bool {
+			return report.AvailableBytes >= report.TotalBytes/lowSpaceDivisor
+		})
 	}
 	if epochAge > epochInterval {
 		changes.epoch = snapshot.Epoch + 1

@@ -50,6 +50,21 @@ func TestMapFollowsOnlyLargeChangesOfAvailableBytes(t *testing.T) {
 	require.EqualValues(t, 4000, clusterMap.Nodes[0].Disks[0].TotalBytes)
 }
 
+func TestMapFollowsADiskWithLittleSpaceSooner(t *testing.T) {
+	registration, clusterMap := newRegistration("a", 1), &topology.Map{}
+	registration.Disks[0].TotalBytes, registration.Disks[0].AvailableBytes = 1000, 1000
+	applyRegistration(clusterMap, registration)
+	observed := &observations{nodes: map[topology.NodeID]observedNode{}}
+	var now clock.Instant
+	for _, step := range []struct{ reported, expected uint64 }{{300, 1000}, {200, 200}, {100, 100}} {
+		now = now.Add(3 * time.Second)
+		registration.Disks[0].AvailableBytes = step.reported
+		observed.recordHeartbeat(1, &HeartbeatRequest{Registration: registration}, now)
+		require.NoError(t, observed.collectChanges(topology.NewSnapshot(clusterMap), now, 0, DefaultEpochInterval).apply(clusterMap))
+		require.Equal(t, step.expected, clusterMap.Nodes[0].Disks[0].AvailableBytes)
+	}
+}
+
 func TestMapFollowsADiskWithNoAvailableBytes(t *testing.T) {
 	registration, clusterMap := newRegistration("a", 1), &topology.Map{}
 	registration.Disks[0].TotalBytes, registration.Disks[0].AvailableBytes = 2000, 1000

@@ -36,6 +36,8 @@ var (
 // Usage is the size and the free space of the file system that holds a disk.
 type Usage struct {
 	TotalBytes, AvailableBytes uint64
+	// BorrowedBytes of the reserve hold temporary copies, and count as free for IsFull. See Disk.BorrowReserve.
+	BorrowedBytes uint64
 	// TotalInodes is 0 if the file system has no such limit.
 	TotalInodes, AvailableInodes uint64
 }
@@ -64,6 +66,8 @@ type Disk struct {
 	startTimes []time.Time
 	delay      time.Duration
 	isFull     bool
+	// borrowedBytes were written by background work, and no deletion has followed.
+	borrowedBytes uint64
 	// resumed is not nil during an injected stall, and is closed when that ends.
 	resumed chan struct{}
 }
@@ -138,6 +142,9 @@ func (d *Disk) Usage() (Usage, error) {
 	usage, err := runDetachedWithResult(d, func() (Usage, error) { return runWithResult(d, takesPath|neverWaits, d.readUsage) })
 	if isFull {
 		usage.AvailableBytes = 0
+	}
+	if err == nil {
+		usage.BorrowedBytes = d.getBorrowedBytes(usage)
 	}
 	return usage, err
 }

@@ -51,7 +51,7 @@ func (n *Node) buildRegistration() *control.Registration {
 }
 
 func getDiskState(usage disk.Usage) topology.DiskState {
-	if usage.AvailableBytes < disk.GetReserve(usage.TotalBytes) || usage.AvailableInodes < min(maxReservedInodes, usage.TotalInodes/50) {
+	if usage.IsFull() || usage.AvailableInodes < min(maxReservedInodes, usage.TotalInodes/50) {
 		return topology.DiskState_DISK_STATE_FULL
 	}
 	return topology.DiskState_DISK_STATE_ACTIVE

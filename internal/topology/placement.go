@@ -50,3 +50,22 @@ func (s *Snapshot) getAvailableBytes(disk *Disk) float64 {
 func (s *Snapshot) IsLowOnSpace(disk *Disk) bool {
 	return 2*s.getAvailableBytes(disk) < float64(s.meanAvailableBytes)
 }
+
+// GetMedianTotalBytes returns the median size of the disks that have not failed, or 0 if the map has no sizes.
+func (s *Snapshot) GetMedianTotalBytes() uint64 { return s.medianTotalBytes }
+
+func computeMedianTotalBytes(clusterMap *Map) uint64 {
+	var sizes []uint64
+	for _, node := range clusterMap.Nodes {
+		for _, disk := range node.Disks {
+			if disk.State != DiskState_DISK_STATE_FAILED && disk.TotalBytes > 0 {
+				sizes = append(sizes, disk.TotalBytes)
+			}
+		}
+	}
+	if len(sizes) == 0 {
+		return 0
+	}
+	slices.Sort(sizes)
+	return sizes[(len(sizes)-1)/2]
+}

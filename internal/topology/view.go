@@ -38,6 +38,7 @@ type Snapshot struct {
 	replaced   chan struct{}
 	// meanAvailableBytes is over the active disks whose space is known, or 0.
 	meanAvailableBytes uint64
+	medianTotalBytes   uint64
 	protocolVersion    uint32
 }
 
@@ -69,6 +70,7 @@ func NewSnapshot(clusterMap *Map) *Snapshot {
 		}
 	}
 	snapshot.meanAvailableBytes = availableBytes / max(1, diskCount)
+	snapshot.medianTotalBytes = computeMedianTotalBytes(clusterMap)
 	snapshot.protocolVersion = clusterMap.computeProtocolVersion()
 	slices.Sort(snapshot.Zones)
 	for _, key := range clusterMap.AccessKeys {

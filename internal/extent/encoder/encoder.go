@@ -63,12 +63,20 @@ type Encoder struct {
 	AfterStep func(Step, *extent.Encoding)
 }
 
-// IsEncodable reports whether row has a length that its writer has made final (I10), and replicas that need no repair.
+// IsEncodable reports whether row has a length that its writer has made final (I10), and no replica that repair will complete.
 func IsEncodable(snapshot *topology.Snapshot, row *extent.Row) bool {
 	isClosed := row.State == extent.State_STATE_CLOSED || failpoint.IsEnabled("encode-growable-extent") && row.HasFinalLength()
 	return snapshot.Supports(topology.FeatureErasureCoding) && isClosed && row.Length > 0 && !row.IsEncoded() &&
-		len(row.IncompleteDisks) == 0 && !row.LacksReferencedBytes() && !snapshot.DeletionHold.Covers(extent.ID(row.Id).Epoch()) &&
+		!awaitsRepair(snapshot, row) && !row.LacksReferencedBytes() && !snapshot.DeletionHold.Covers(extent.ID(row.Id).Epoch()) &&
 		(len(row.UnexaminedDisks) == 0 && !row.IsLengthUnconfirmed() || failpoint.IsEnabled("encode-growable-extent"))
+}
+
+// awaitsRepair excepts the short replicas on full disks, which only the encoding can make room for.
+func awaitsRepair(snapshot *topology.Snapshot, row *extent.Row) bool {
+	return slices.ContainsFunc(row.IncompleteDisks, func(id topology.DiskID) bool {
+		entry, _ := snapshot.FindDisk(id)
+		return entry.GetState() != topology.DiskState_DISK_STATE_FULL || len(row.ListCompleteDisks()) == 0
+	})
 }
 
 // Encode makes one attempt. After a nil result the row IsEncoded.
@@ -117,8 +125,10 @@ func (e *Encoder) reportStep(step Step, encoding *extent.Encoding) {
 	}
 }
 
-// HasPlacement reports whether enough disks are reachable and have space for the fragments of an extent.
-func (e *Encoder) HasPlacement() bool { return e.planEncoding(&extent.Row{}) != nil }
+// HasPlacement reports whether enough disks are reachable and have space for the fragments of an extent with that Row.IsMerged.
+func (e *Encoder) HasPlacement(isMerged bool) bool {
+	return e.planEncoding(&extent.Row{IsMerged: isMerged}) != nil
+}
 
 // planEncoding returns nil without a disk for every fragment.
 func (e *Encoder) planEncoding(row *extent.Row) *extent.Encoding {
@@ -128,11 +138,17 @@ func (e *Encoder) planEncoding(row *extent.Row) *extent.Encoding {
 		return nil
 	}
 	set := extent.NewFragmentSet(row, fragmentsPerZone)
+	getReserve := disk.GetCompactionReserve
+	if row.IsMerged {
+		// The rewrite that made this extent may have used the reserve, and only this encoding returns it.
+		getReserve = disk.GetJournalReserve
+	}
 	fragments := set.ChooseFragments(snapshot, nil, nil, func(_ *topology.Node, entry *topology.Disk) int {
-		switch isFull := entry.State == topology.DiskState_DISK_STATE_FULL; {
-		case !e.Client.IsReachable(entry.Id), isFull && entry.AvailableBytes <= disk.GetCompactionReserve(entry.TotalBytes)+set.GetFileLength():
+		isFull := entry.State == topology.DiskState_DISK_STATE_FULL
+		switch isKnown := isFull || entry.AvailableBytes > 0; {
+		case !e.Client.IsReachable(entry.Id), isKnown && entry.AvailableBytes <= getReserve(entry.TotalBytes)+set.GetFileLength():
 			return -1
-		case isFull:
+		case isFull, isKnown && entry.AvailableBytes < disk.GetReserve(entry.TotalBytes):
 			return 1
 		default:
 			return 0
@@ -181,7 +197,7 @@ func (e *Encoder) writeFragments(ctx context.Context, row *extent.Row) error {
 	if err != nil {
 		return err
 	}
-	disks := e.Client.SortByDistance(e.View.SelfID(), topology.FilterDisks(row.Disks, e.Client.IsReachable))
+	disks := e.Client.SortByDistance(e.View.SelfID(), topology.FilterDisks(row.ListCompleteDisks(), e.Client.IsReachable))
 	expected, sourceIndex, err := e.scanExtent(ctx, set, disks)
 	if err != nil {
 		return err

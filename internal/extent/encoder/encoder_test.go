@@ -257,14 +257,37 @@ func TestFullClusterEncodesWithinHalfOfItsReserve(t *testing.T) {
 			}
 		})
 		// The map is outdated for these two.
-		cluster.GetDisk(1).SetUsage(diskSize, reserve/2)
-		cluster.GetDisk(2).SetUsage(diskSize, reserve/2)
+		cluster.GetDisk(1).SetUsage(diskSize, reserve/4)
+		cluster.GetDisk(2).SetUsage(diskSize, reserve/4)
 		require.True(t, extent.HasStatus(gateway.NewEncoder().Encode(t.Context(), object.GetExtent()), extent.Status_STATUS_DISK_FULL))
 		require.Zero(t, cluster.CountFragmentFiles())
 
 		cluster.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.Nodes[0].Disks[0].AvailableBytes = reserve / 2 })
 		cluster.GetDisk(2).SetUsage(diskSize, reserve-1)
 		encodeAndDropReplicas(t, cluster, object.GetExtent())
+		gateway.RequireReadable(object)
+	})
+}
+
+func TestOnlyAMergedExtentIsEncodedInTheSecondHalfOfTheReserve(t *testing.T) {
+	const diskSize, availableBytes = 50 << 20, 400 << 10
+	runWithClosedExtent(t, 100<<10, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node, object *extenttest.Object) {
+		cluster.UpdateMap(func(snapshot *topology.Snapshot) {
+			for _, node := range snapshot.Nodes {
+				for _, disk := range node.Disks {
+					disk.State, disk.TotalBytes, disk.AvailableBytes = topology.DiskState_DISK_STATE_FULL, diskSize, availableBytes
+					cluster.GetDisk(disk.Id).SetUsage(diskSize, availableBytes)
+				}
+			}
+		})
+		id := object.GetExtent()
+		require.ErrorIs(t, gateway.NewEncoder().Encode(t.Context(), id), encoder.ErrNotEncodable)
+
+		// Repair cannot complete the replica that a full disk has refused.
+		shortDisk := cluster.GetRow(id).Disks[4]
+		cluster.TruncateReplica(shortDisk, id, extent.Alignment)
+		updateRow(t, cluster, id, func(row *extent.Row) { row.IsMerged, row.IncompleteDisks = true, []topology.DiskID{shortDisk} })
+		encodeAndDropReplicas(t, cluster, id)
 		gateway.RequireReadable(object)
 	})
 }

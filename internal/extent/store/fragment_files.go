@@ -112,14 +112,11 @@ func (v *volume) readSectors(ctx context.Context, class flow.Class, path string,
 	return errors.Join(err, opened.Close())
 }
 
-// writeFragment stores content in the partial file. mayUseReserve admits the part of the disk's reserve that compaction does not need.
+// writeFragment stores content in the partial file.
 func (v *volume) writeFragment(file *extent.FragmentFile, offset uint64, content []byte, mayUseReserve bool) error {
 	buffer := getAlignedBuffer(int(extent.GetSectorOffset(uint64(len(content)))))
 	defer putAlignedBuffer(buffer)
 	sectors := file.AppendSectors((*buffer)[:0], offset, content)
-	if usage, err := v.device.Usage(); err == nil && usage.AvailableBytes < disk.GetCompactionReserve(usage.TotalBytes)+uint64(len(sectors)) {
-		return fmt.Errorf("%w: write of %d bytes of a fragment with %d available", disk.ErrFull, len(sectors), usage.AvailableBytes)
-	}
 	return v.space.runWrite(uint64(len(sectors)), mayUseReserve, func() error {
 		if offset == 0 {
 			// The parent is named too, so that its own name is durable even if an earlier process created it.
@@ -161,9 +158,9 @@ func (v *volume) installFragment(file *extent.FragmentFile) error {
 
 // removeFragment does not sync the directory: a file that returns after a power loss is an orphan again.
 func (v *volume) removeFragment(file *extent.FragmentFile) error {
-	err := ignoreNotExist(v.device.FS().Remove(GetFragmentPath(v.device, getPartialFile(file))))
+	err := v.space.removeFile(GetFragmentPath(v.device, getPartialFile(file)))
 	if err != nil || file.IsPartial {
 		return err
 	}
-	return ignoreNotExist(v.device.FS().Remove(GetFragmentPath(v.device, file)))
+	return v.space.removeFile(GetFragmentPath(v.device, file))
 }

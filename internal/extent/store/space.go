@@ -35,7 +35,21 @@ func (g *spaceGuard) runWrite(byteCount uint64, mayUseReserve bool, write func()
 		defer g.mutex.Unlock()
 		g.pendingBytes -= byteCount
 	}()
-	return write()
+	err := write()
+	if err != nil && mayUseReserve {
+		g.device.RepayReserve(byteCount)
+	}
+	return err
+}
+
+// removeFile deletes the file at path, if it exists.
+func (g *spaceGuard) removeFile(path string) error {
+	info, statError := g.device.FS().Stat(path)
+	err := g.device.FS().Remove(path)
+	if err == nil && statError == nil {
+		g.device.RepayReserve(uint64(info.Size()))
+	}
+	return ignoreNotExist(err)
 }
 
 func (g *spaceGuard) acquireBytes(byteCount uint64, mayUseReserve bool) error {
@@ -54,11 +68,13 @@ func (g *spaceGuard) acquireBytes(byteCount uint64, mayUseReserve bool) error {
 	}
 	g.usage.AvailableBytes -= byteCount
 	g.pendingBytes += byteCount
+	if mayUseReserve {
+		g.usage.BorrowedBytes = g.device.BorrowReserve(byteCount, g.usage)
+	}
 	return nil
 }
 
 // hasSpace admits the write that crosses into the reserve, so that the disk becomes full and is reported as such.
 func (g *spaceGuard) hasSpace(byteCount uint64, mayUseReserve bool) bool {
-	return g.usage.AvailableBytes >= disk.GetJournalReserve(g.usage.TotalBytes)+byteCount &&
-		(mayUseReserve || g.usage.AvailableBytes >= disk.GetReserve(g.usage.TotalBytes))
+	return g.usage.AvailableBytes >= disk.GetJournalReserve(g.usage.TotalBytes)+byteCount && (mayUseReserve || !g.usage.IsFull())
 }

@@ -39,6 +39,32 @@ func TestOnlyCompactionAppendsToAFullDiskAndLeavesTheJournalReserve(t *testing.T
 	}
 }
 
+func TestBackgroundWritesLeaveTheHeadroomOfClients(t *testing.T) {
+	const appendSize, headroom = 32 << 10, testReserve / 8
+	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		// appendBytes returns the bytes that the disk has accepted.
+		appendBytes := func(id, maxLength uint64, isBackground bool) uint64 {
+			request := &extent.AppendRequest{Disk: 1, ExtentId: id, Data: make([]byte, appendSize), Background: isBackground}
+			for ; request.Offset < maxLength; request.Offset += appendSize {
+				if _, err := extent.CallDisk(t.Context(), gateway.Client, extent.AppendMethod, 1, request, time.Second); err != nil {
+					require.True(t, extent.HasStatus(err, extent.Status_STATUS_DISK_FULL), "error: %v", err)
+					break
+				}
+			}
+			return request.Offset
+		}
+		cluster.GetDisk(1).SetUsage(testDiskSize, 3*testReserve/2)
+		require.EqualValues(t, testReserve, appendBytes(7, testReserve, true))
+		require.EqualValues(t, headroom+appendSize, appendBytes(8, testReserve, false))
+
+		// The deletion repays the reserve first, so clients get only the space above it.
+		require.NoError(t, gateway.Client.DeleteReplica(t.Context(), 1, 7, testReserve))
+		time.Sleep(time.Second)
+		appendBytes(9, testReserve, false)
+		require.EqualValues(t, testReserve-appendSize, getAvailableBytes(t, cluster.GetDisk(1)))
+	})
+}
+
 func TestFullDiskIsRestoredOnlyInPlaceOrForASeal(t *testing.T) {
 	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
 		object := extenttest.WriteFiveCopies(gateway, 100<<10)

@@ -255,7 +255,7 @@ func (v *volume) remove(id extent.ID, deletableLength uint64) error {
 		return errReferenced
 	}
 	v.appendFiles.take(id).close()
-	if err := ignoreNotExist(v.device.FS().Remove(v.getPath(id))); err != nil {
+	if err := v.space.removeFile(v.getPath(id)); err != nil {
 		return err
 	}
 	return ignoreNotExist(v.device.FS().Remove(v.getPath(id) + fenceSuffix))

@@ -77,7 +77,8 @@ func (e *openExtent) getAge() time.Duration { return e.writer.config.Clock.Now()
 func (e *openExtent) hasOutlivedLease() bool { return e.getAge() > extentLease }
 
 func (e *openExtent) isExhausted() bool {
-	return e.length >= uint64(e.writer.config.MaxExtentSize) || time.Since(e.firstAppendAt) >= e.writer.config.MaxExtentAge ||
+	maxLength := min(uint64(e.writer.config.MaxExtentSize), extent.GetMaxLength(e.writer.config.View.Snapshot()))
+	return e.length >= maxLength || time.Since(e.firstAppendAt) >= e.writer.config.MaxExtentAge ||
 		e.hasOutlivedLease() || e.rotationCount != e.writer.rotationCount.Load()
 }
 

@@ -1,0 +1,14 @@
+package extent
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// GetMaxLength returns the length at which an extent closes on small disks, so that its live bytes fit in the reserves of a full cluster.
+func GetMaxLength(snapshot *topology.Snapshot) uint64 {
+	return cmp.Or(disk.GetReserve(snapshot.GetMedianTotalBytes())/2, math.MaxInt64)
+}

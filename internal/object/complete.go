@@ -60,6 +60,9 @@ func (s *Service) commitCompletion(ctx context.Context, input *CompleteUploadInp
 			output.VersionID, output.Expiration = FormatVersionID(receipt.VersionID), s.findExpiration(ctx, input.Bucket, input.Key, record)
 			return output, nil
 		}
+		if errors.Is(err, metadata.ErrEncryptionRequired) {
+			return WriteOutput{}, errPlaintextUpload
+		}
 		// A concurrent request replaced a part or ended the upload; the next listing tells which.
 		hasRaced := errors.Is(err, metadata.ErrPartChanged) || errors.Is(err, metadata.ErrNoSuchUpload)
 		if !hasRaced || !hasTimeForRetry(ctx) {

@@ -8,6 +8,9 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
+var errPlaintextUpload = ErrInvalidRequest.withMessage(
+	"The bucket is now encrypted by default, but this upload was created without encryption. Start a new upload.")
+
 // EncryptionMode says which kind of key encrypts a version or an upload.
 type EncryptionMode uint8
 
@@ -66,7 +69,7 @@ func (s *Service) selectWriteKey(bucket *metadata.Bucket, target *destination) (
 	case target.uploadID == nil:
 		return s.selectObjectKey(bucket, target.encryption)
 	case target.uploadKey.secret == nil && bucket.EncryptsByDefault():
-		return writeKey{}, ErrInvalidRequest.withMessage("The bucket is now encrypted by default, but this upload was created without encryption. Start a new upload.")
+		return writeKey{}, errPlaintextUpload
 	}
 	return target.uploadKey, nil
 }
@@ -182,7 +185,7 @@ func (s *Service) canShareBytes(ctx context.Context, input *CopyInput, source *m
 		return checkCustomerKey(source.Encryption, requested.CustomerKey) == nil, nil
 	case requested.UsesMasterKey:
 		return mode == EncryptionMasterKey && source.Encryption.MasterKeyId == s.metadata.GetClusterMap().MasterKeyId, nil
-	case mode == EncryptionMasterKey || source.Size > MaxPayloadSize:
+	case mode == EncryptionMasterKey:
 		return true, nil
 	}
 	bucket, err := s.metadata.ResolveBucket(ctx, input.Bucket)

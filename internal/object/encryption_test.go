@@ -332,6 +332,46 @@ func TestNoPlaintextIsCommittedUnderADefault(t *testing.T) {
 	})
 }
 
+func TestDefaultRefusesTheCompletionOfAPlaintextUpload(t *testing.T) {
+	runWithMasterKey(t, func(f *fixture) {
+		completed, pending := f.uploadParts(CreateUploadInput{Key: "completed"}, []byte("a")), f.uploadParts(CreateUploadInput{Key: "key"}, []byte("b"))
+		f.complete(completed)
+		id, err := pending.parse()
+		require.NoError(f, err)
+		page, err := f.writer.metadata.ListParts(background, testBucket, "key", id, 0, 1)
+		require.NoError(f, err)
+		require.NoError(f, f.reader.SetDefaultEncryption(background, testBucket, true))
+
+		// The default falls between the listing of the parts and the commit.
+		record := &metadata.Object{WriteId: page.Parts[0].WriteId, Size: 1}
+		_, err = f.writer.metadata.CompleteUpload(background, testBucket, "key", id, record, page.Parts, nil)
+		require.ErrorIs(f, err, metadata.ErrEncryptionRequired)
+		require.ErrorContains(f, getError(f.writer.CompleteUpload(background, pending)), "Start a new upload")
+		require.ErrorIs(f, getError(f.get(GetInput{Key: "key"})), ErrNoSuchKey)
+		f.complete(completed)
+
+		require.NoError(f, f.reader.SetDefaultEncryption(background, testBucket, false))
+		f.complete(pending)
+	})
+}
+
+func TestDefaultRefusesALargePlaintextSelfCopy(t *testing.T) {
+	runWithMasterKey(t, func(f *fixture) {
+		f.put("key", generateBytes(1<<20))
+		bucket, err := f.writer.metadata.GetBucket(background, testBucket)
+		require.NoError(f, err)
+		part := f.getPartRecord("key")
+		part.Size = MaxPayloadSize + 1
+		record := &metadata.Object{Size: part.Size, Md5: make([]byte, md5.Size), WriteId: part.WriteId, Parts: []*metadata.Part{part}}
+		require.NoError(f, f.writer.metadata.PutObject(background, bucket, "key", record, nil))
+		input := CopyInput{Source: CopySource{Bucket: testBucket, Key: "key"}, Bucket: testBucket, Key: "key", ReplaceTags: true}
+		require.NoError(f, getError(f.writer.CopyObject(background, input)))
+
+		require.NoError(f, f.reader.SetDefaultEncryption(background, testBucket, true))
+		require.ErrorContains(f, getError(f.writer.CopyObject(background, input)), "use UploadPartCopy")
+	})
+}
+
 func TestNothingIsEncryptedBeforeEveryNodeIsUpgraded(t *testing.T) {
 	runWithMasterKey(t, func(f *fixture) {
 		clusterMap := f.cluster.Map.CloneVT()

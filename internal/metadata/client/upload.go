@@ -48,14 +48,25 @@ func (c *Client) ListParts(ctx context.Context, bucketName, key string, uploadID
 
 // CompleteUpload replaces the upload by object, in one journal entry. parts come from ListParts and
 // ascend by number; the shard fills in object's parts and upload ID. Repeating a completion
-// changes nothing. Without versioning, it succeeds for as long as its object is current.
+// changes nothing. Without versioning, it succeeds for as long as its object is current. It returns
+// ErrEncryptionRequired for plaintext under a default encryption.
 func (c *Client) CompleteUpload(ctx context.Context, bucketName, key string, uploadID []byte, object *metadata.Object, parts []*metadata.Part, conditions *metadata.Conditions) (Receipt, error) {
 	command := &metadata.Command{Operation: metadata.Operation_OPERATION_COMPLETE_UPLOAD, UploadId: uploadID, Value: metadata.EncodeRecord(object), Conditions: conditions}
 	command.GatewayTime = object.ModifiedTime
 	for _, part := range parts {
 		command.Parts = append(command.Parts, &metadata.Part{Number: part.Number, WriteId: part.WriteId})
 	}
-	storedTime, err := c.commitVersionByName(ctx, bucketName, key, nil, command)
+	var storedTime int64
+	err := c.runInBucket(ctx, bucketName, func(bucket *metadata.Bucket) error {
+		if object.Encryption == nil && bucket.EncryptsByDefault() {
+			return metadata.ErrEncryptionRequired
+		}
+		err := c.addressCommand(command, bucket, key, nil)
+		if err == nil {
+			storedTime, err = c.commitVersion(ctx, bucket, command, nil)
+		}
+		return err
+	})
 	return newReceipt(command, object.WriteId, storedTime), err
 }
 

@@ -124,13 +124,18 @@ func (v *volume) writeFragment(file *extent.FragmentFile, offset uint64, content
 				return err
 			}
 		}
-		opened, err := v.device.OpenFile(GetFragmentPath(v.device, getPartialFile(file)), disk.ReadWrite|disk.Direct)
-		if err != nil {
-			return err
-		}
-		_, err = v.scheduler.Transfer(flow.ClassBackground, sectors, int64(extent.GetSectorOffset(offset)), opened.WriteAt)
-		return errors.Join(err, opened.Close())
+		return v.writeSectors(getPartialFile(file), offset, sectors)
 	})
+}
+
+// writeSectors stores sectors, the first of which has the content at offset.
+func (v *volume) writeSectors(file *extent.FragmentFile, offset uint64, sectors []byte) error {
+	opened, err := v.device.OpenFile(GetFragmentPath(v.device, file), disk.ReadWrite|disk.Direct)
+	if err != nil {
+		return err
+	}
+	_, err = v.scheduler.Transfer(flow.ClassBackground, sectors, int64(extent.GetSectorOffset(offset)), opened.WriteAt)
+	return errors.Join(err, opened.Close())
 }
 
 // syncFragment makes the content of an existing file durable.

@@ -222,8 +222,13 @@ func (s *fragmentServer) serveRestore(ctx context.Context, target *volume, reque
 	if response.HasDamage = getStatus(err) == extent.Status_STATUS_MISSING || getStatus(err) == extent.Status_STATUS_CORRUPT; !response.HasDamage {
 		return err
 	}
-	if err := s.rebuildPartialFile(ctx, target, request); err != nil {
-		return errors.Join(err, target.scheduler.Run(s.ctx, flow.ClassBackground, func() error { return target.removeFragment(getPartialFile(file)) }))
+	if rebuildError := s.rebuildPartialFile(ctx, target, request); rebuildError != nil {
+		removalError := target.scheduler.Run(s.ctx, flow.ClassBackground, func() error { return target.removeFragment(getPartialFile(file)) })
+		// The status of an absent or short file is STATUS_MISSING. Such a file needs space in any case.
+		if errors.Is(rebuildError, disk.ErrFull) && getStatus(err) == extent.Status_STATUS_CORRUPT {
+			return s.overwriteDamagedSectors(ctx, target, request)
+		}
+		return errors.Join(rebuildError, removalError)
 	}
 	if err = s.serveFinish(ctx, target, request, response); errors.Is(err, extent.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
 		// The sources have supplied every sector, so this status makes repair choose another disk.

@@ -19,6 +19,8 @@ type DrainProgress struct {
 	Extents uint64 `json:"extents"`
 	// LacksVoterTarget is true while no running node of the zone can take one of the voters.
 	LacksVoterTarget bool `json:"lacks_voter_target"`
+	// Reasons say what else the node waits for, and what ends each wait.
+	Reasons []string `json:"reasons,omitempty"`
 	// Removed is true once the node is no longer part of the cluster.
 	Removed bool `json:"removed"`
 	// Cancelled is true if the node is no longer draining.
@@ -86,9 +88,11 @@ func (s *server) decommissionNode(request *http.Request, _ struct{}) (progress D
 	if count := summary.GetDrainingLastCopyCounts()[id]; count > 0 {
 		return progress, &control.RefusalError{Reason: fmt.Sprintf(
 			"node %s is down or has a failed disk, and may have the only copy of objects in %d extents: "+
-				"bring it back with its disks, or delete the objects that cannot be read, and repeat the command", node.Name, count)}
+				"bring it back with its disks, or delete the objects that cannot be read, and repeat the command after a minute", node.Name, count)}
 	}
-	if isCurrent := err == nil && summary.MapVersion >= reports.Map.Version; !isCurrent || progress.Voters > 0 || progress.Extents > 0 {
+	progress.Reasons = listDrainReasons(reports, node, summary, err == nil)
+	isCurrent := err == nil && summary.MapVersion >= reports.Map.Version
+	if !isCurrent || progress.Voters > 0 || progress.Extents > 0 || hasDivergedStore(reports.Heartbeats[id]) {
 		return progress, nil
 	}
 	progress.Removed = true

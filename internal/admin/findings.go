@@ -59,6 +59,7 @@ const (
 	causePendingChecks
 	causeDeletionHold
 	causePendingRotation
+	causeUnexaminedDisks
 	causeDifferentMasterKeys
 	causeSharedDevices
 	causeNoErasureCoding
@@ -112,6 +113,8 @@ var findingTemplates = [causeCount]Finding{
 	causeDeletionHold:  {Severity: SeverityWarning, Title: "Deletions are on hold"},
 	causePendingRotation: {Severity: SeverityWarning, Title: "A new master key is not in use yet",
 		Action: "Restart the named nodes with the same --master-key-file, or decommission those that will not return. Remove no line until then."},
+	causeUnexaminedDisks: {Severity: SeverityWarning, Title: "Some deleted objects free no space yet",
+		Action: "Start the nodes that are down. If one will not return, run 'tyto decommission NAME'."},
 	causeDifferentMasterKeys: {Severity: SeverityNotice, Title: "The nodes have different master keys",
 		Action: "Give every node the same --master-key-file."},
 	causeSharedDevices: {Severity: SeverityNotice, Title: "Disks share a device", Action: "Give each disk a device of its own, unless this is a test cluster."},

@@ -121,6 +121,10 @@ func (s *Status) addRedundancy(summary *repair.Summary) {
 	if summary.UnsealedCount > 0 {
 		s.addProblem(causeMissingCopies, "%s writer or a copy", formatCount(summary.UnsealedCount, "open extent has lost its", "open extents have lost their"))
 	}
+	if summary.UnexaminedBytes > 0 {
+		s.addWarning(causeUnexaminedDisks, "%s are not compacted, because a node that is down may have the only copy of their last writes",
+			humanize.IBytes(summary.UnexaminedBytes))
+	}
 	if summary.HasUncheckedRebuild {
 		s.addProblem(causePendingChecks, "the records have not been compared with the extents since 'tyto recover'")
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -47,13 +48,8 @@ func newDecommissionCommand() *cobra.Command {
 					fmt.Fprintf(command.OutOrStdout(), "Node %s has been removed. If it is running, it exits.\n", name)
 					return nil
 				}
-				if progress != previous {
-					fmt.Fprintf(command.OutOrStdout(), "Node %s still holds %d voters and %d extents.\n", name, progress.Voters, progress.Extents)
-					if progress.LacksVoterTarget {
-						fmt.Fprintln(command.OutOrStdout(), "No running node can take some of those voters. Start or add a storage node in its zone.")
-					}
-					previous = progress
-				}
+				printDrainProgress(command.OutOrStdout(), name, previous, progress)
+				previous = progress
 				// A call can scan the extent table, so a large cluster is polled less often.
 				clock.Sleep(ctx, time.Second+2*time.Since(start))
 			}
@@ -62,6 +58,23 @@ func newDecommissionCommand() *cobra.Command {
 	connection.addFlags(command)
 	command.Flags().BoolVar(&isCancellation, "cancel", false, "stop moving data away from the node")
 	return command
+}
+
+// printDrainProgress prints the counts of progress if anything has changed since previous, and its reasons if those have.
+func printDrainProgress(output io.Writer, name string, previous, progress admin.DrainProgress) {
+	hasNewReasons := progress.LacksVoterTarget != previous.LacksVoterTarget || !slices.Equal(progress.Reasons, previous.Reasons)
+	if hasNewReasons || progress.NodeID != previous.NodeID || progress.Voters != previous.Voters || progress.Extents != previous.Extents {
+		fmt.Fprintf(output, "Node %s still holds %d voters and %d extents.\n", name, progress.Voters, progress.Extents)
+	}
+	if !hasNewReasons {
+		return
+	}
+	if progress.LacksVoterTarget {
+		fmt.Fprintln(output, "No running node can take some of those voters. Start or add a storage node in its zone.")
+	}
+	for _, reason := range progress.Reasons {
+		fmt.Fprintln(output, reason)
+	}
 }
 
 // resumeDecommission follows a failed poll. The node that answered it may have exited because it was

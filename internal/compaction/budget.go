@@ -51,6 +51,8 @@ type candidate struct {
 	// the journal.HashRebuilds differs from rebuildHash.
 	isUnpinned  bool
 	rebuildHash uint64
+	// isRewrite means that the extent qualifies by Config.NeedsRewrite.
+	isRewrite bool
 	// isMerge means that the extent is rewritten for its encoding. With isLocal the leader does that, so that several go into one.
 	isMerge, isLocal bool
 }

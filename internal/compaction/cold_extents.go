@@ -14,7 +14,6 @@ import (
 	"github.com/tyto-store/tyto/internal/extent/encoder"
 	"github.com/tyto-store/tyto/internal/repair/rows"
 	"github.com/tyto-store/tyto/internal/rpc"
-	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // journal/decisions/erasure-coding.md has the reasons for these values.
@@ -46,9 +45,7 @@ var encodeMethod = rpc.NewMethod[EncodeRequest, rpc.Empty](0x0603, rpc.ClassBack
 type coldExtents struct {
 	// limits is nil while no extent can be encoded.
 	limits atomic.Pointer[coldLimits]
-	// slotCount is extent.CountFragmentSlots at the start of the pass.
-	slotCount atomic.Int64
-	queue     chan candidate
+	queue  chan candidate
 	// isQueued has the IDs in queue.
 	isQueued sync.Map
 	// small belongs to the pass. It has the extents that wait to be merged.
@@ -70,7 +67,6 @@ type coldLimits struct {
 func (s *Service) beginColdPass(isUnchecked bool) {
 	snapshot, age := s.config.View.Snapshot(), s.config.EncodeAfter
 	s.cold.turns.beginPass()
-	s.cold.slotCount.Store(int64(extent.CountFragmentSlots(snapshot)))
 	if s.cold.small = nil; age == 0 || isUnchecked || !s.encoder.HasPlacement(true) {
 		s.cold.limits.Store(nil)
 		return
@@ -126,7 +122,7 @@ func (t *estimateTurns) isDue(id uint64) bool {
 // postponesEstimate reports whether row is encoded, is not known to qualify for compaction, and has its turn in another pass.
 // The row keeps its entry in the garbage table.
 func (s *Service) postponesEstimate(row *extent.Row) bool {
-	if !row.IsEncoded() || s.cold.turns.isDue(row.Id) || s.lacksIntactReplica(row) || s.blocksDecommission(row) {
+	if !row.IsEncoded() || s.cold.turns.isDue(row.Id) || s.lacksIntactReplica(row) || s.config.NeedsRewrite(row) {
 		return false
 	}
 	id, previous := extent.ID(row.Id), garbageEntry{}
@@ -139,16 +135,6 @@ func (s *Service) getExtentThreshold(row *extent.Row) float64 {
 		return min(s.getThreshold(), minDeadShareWhenCold)
 	}
 	return s.getThreshold()
-}
-
-// blocksDecommission reports whether row has a file on a draining node, and too few disks remain for its fragments.
-// An evacuation then returns its bytes to replicas, or to a narrower code.
-func (s *Service) blocksDecommission(row *extent.Row) bool {
-	return row.IsEncoded() && int(s.cold.slotCount.Load())*topology.ZoneCount < row.Encoding.Set.GetFragmentCount() &&
-		slices.ContainsFunc(slices.Concat(row.ListDataDisks(), row.Disks), func(id topology.DiskID) bool {
-			_, node := s.config.View.Snapshot().FindDisk(id)
-			return node.GetDraining()
-		})
 }
 
 // examineColdExtent queues an extent that does not qualify for compaction, if it isCold. The result of a merge is

@@ -75,6 +75,7 @@ func TestColdExtentsAreMergedEncodedAndCompacted(t *testing.T) {
 
 		// Four disks remain in zone c, so its five fragments have no placement.
 		f.extents.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.Nodes[8].Draining = true })
+		f.rewrittenID.Store(rows[0].Id)
 		rows = f.waitUntilEncoded(1, extent.ID(rows[0].Id))
 		require.Equal(t, 9, rows[0].Encoding.Set.GetFragmentCount())
 	})

@@ -331,12 +331,7 @@ func TestI10ExtentIsKeptWhileAnUnexaminedReplicaCanReturn(t *testing.T) {
 				snapshot.LastDiskId = max(snapshot.LastDiskId, unexamined)
 			})
 		},
-		"failed for a week": func(f *fixture, _ extent.ID) {
-			for _, node := range f.extents.Nodes {
-				node.Clock.StepWall(failedDiskWait)
-			}
-			f.extents.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.Epoch += minIdleEpochs })
-		},
+		"failed": func(*fixture, extent.ID) {},
 	}
 	for name, endWait := range endings {
 		t.Run(name, func(t *testing.T) {

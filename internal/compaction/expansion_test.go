@@ -135,6 +135,7 @@ func TestRewriteForADecommissionStaysOutOfTheReserves(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		row := f.extents.GetRow(f.writeEncodedExtents(1)[0])
 		f.extents.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.Nodes[8].Draining = true })
+		f.rewrittenID.Store(row.Id)
 		f.fillDisks()
 		f.startCompaction()
 		time.Sleep(5 * testInterval)

@@ -38,6 +38,8 @@ type fixture struct {
 	// stopCompaction is idempotent.
 	stopCompaction func()
 	lossState      atomic.Value
+	// rewrittenID is the extent for which Config.NeedsRewrite holds.
+	rewrittenID atomic.Uint64
 	// tuneConfig, if not nil, changes the configuration of each service.
 	tuneConfig func(*Config)
 	// expected holds the content of each live key.
@@ -130,6 +132,7 @@ func (f *fixture) getConfig(index int) Config {
 		Interval: testInterval,
 
 		GetLossState:     func(context.Context) references.LossState { return f.lossState.Load().(references.LossState) },
+		NeedsRewrite:     func(row *extent.Row) bool { return row.Id == f.rewrittenID.Load() && !row.IsUnreferenced() },
 		ReadCommittedMap: func(context.Context) (*topology.Map, error) { return node.View.Snapshot().Map, nil },
 	}
 }

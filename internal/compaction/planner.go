@@ -10,7 +10,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
-	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/repair/references"
@@ -27,9 +26,6 @@ const (
 	maxEstimatesPerSecond   = 50
 	maxRequestedEvacuations = 8
 	evacuationTimeout       = 15 * time.Minute
-
-	// failedDiskWait is how long after a seal an extent is kept for an unexamined disk that has failed.
-	failedDiskWait = 7 * 24 * time.Hour
 )
 
 var (
@@ -57,8 +53,8 @@ func (s *Service) runPass() {
 			}
 			s.countReplicas(row, &replicas)
 			next, err := s.examineExtent(shard.Id, row)
-			// The worker would refuse the deletion, so only the repair of a lost move is worth an evacuation.
-			if next == nil || (isUnchecked || s.isHeld(row)) && row.Length > 0 && !s.garbage.hasLostMove(extent.ID(row.Id)) {
+			// The worker would refuse the deletion, so only a rewrite or the repair of a lost move is worth an evacuation.
+			if next == nil || (isUnchecked || s.isHeld(row) && !next.isRewrite) && row.Length > 0 && !s.garbage.hasLostMove(extent.ID(row.Id)) {
 				return err
 			}
 			if s.fitsShare(*next, false) {
@@ -105,7 +101,8 @@ func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row) (*candi
 		return nil, nil
 	}
 	deadShare = s.garbage.recordEstimate(extent.ID(row.Id), deadShare)
-	if deadShare >= 1 && s.isRetained(row) && !s.garbage.hasLostMove(extent.ID(row.Id)) {
+	isRewrite := s.config.NeedsRewrite(row)
+	if deadShare >= 1 && s.isRetained(row) && !isRewrite && !s.garbage.hasLostMove(extent.ID(row.Id)) {
 		return nil, nil
 	}
 	// Only its deletion ends the report of an extent with a lost unit, however little of it is dead.
@@ -114,10 +111,12 @@ func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row) (*candi
 	if row.State == extent.State_STATE_SEALED {
 		deadShare = 0 // It has no sample, and may be wholly live.
 	}
-	next := &candidate{shard: shard, row: row, liveBytes: int64((1 - deadShare) * float64(row.Length))}
+	next := &candidate{shard: shard, row: row, liveBytes: int64((1 - deadShare) * float64(row.Length)), isRewrite: isRewrite}
 	qualifies := isDamaged || hasGarbage && (!row.IsEncoded() || s.classifyEncodedExtent(next))
+	// After a restore, older records can reference an extent that is marked as unreferenced.
+	mustMove := isRewrite || row.IsUnreferenced()
 	// An expansion can wait for the snapshot window, so it serves a decommission only if a move lacks the space.
-	if s.blocksDecommission(row) && (!qualifies || next.effect == effectExpands && next.liveBytes <= s.getCapacity(effectMoves, false)) {
+	if mustMove && (!qualifies || next.effect == effectExpands && next.liveBytes <= s.getCapacity(effectMoves, false)) {
 		next.effect, qualifies = effectMoves, true
 	}
 	if !qualifies {
@@ -171,14 +170,9 @@ func (s *Service) mayGrow(row *extent.Row) bool {
 		if disk == nil {
 			return id > snapshot.LastDiskId // Otherwise its node was removed.
 		}
-		return disk.State != topology.DiskState_DISK_STATE_FAILED || s.awaitsFailedDisks(row)
+		// The reference scan covers the bytes of a failed disk. If it returns, the orphan check of its node decides about its file.
+		return disk.State != topology.DiskState_DISK_STATE_FAILED
 	})
-}
-
-// awaitsFailedDisks also counts epochs, because row.ClosedTime may come from a clock that had stopped (I14).
-func (s *Service) awaitsFailedDisks(row *extent.Row) bool {
-	return s.config.Clock.Wall().Sub(time.Unix(row.ClosedTime, 0)) < failedDiskWait ||
-		s.config.View.Snapshot().Epoch < extent.ID(row.Id).Epoch()+minIdleEpochs && !failpoint.IsEnabled("trust-seal-time")
 }
 
 func (s *Service) getThreshold() float64 {
@@ -242,6 +236,11 @@ func (s *Service) reclaimExtent(next candidate, onEvacuationEnd func()) error {
 	if next.skipsDeletion {
 		s.garbage.updateEntry(extent.ID(row.Id), func(entry *garbageEntry) { entry.hasLostMove, entry.isMeasured = false, false })
 		return nil
+	}
+	if next.isRewrite {
+		if err := s.markUnreferenced(row, rebuildHash); err != nil || s.isHeld(row) {
+			return err
+		}
 	}
 	if !next.isUnpinned || next.rebuildHash != rebuildHash {
 		if err := s.waitUntilUnused(row); err != nil {

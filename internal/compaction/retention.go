@@ -3,6 +3,7 @@ package compaction
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/failpoint"
@@ -67,6 +68,27 @@ func (s *Service) releaseRetainedExtent(next retainedExtent) error {
 		return err
 	}
 	return s.startReclamation(candidate{shard: next.shard, row: row})
+}
+
+// markUnreferenced records the result of an evacuation that began at rebuildHash as that of a reference scan, which it equals.
+// A decommission then need not wait for the deletion, which a pin, the snapshot window or a deletion hold can delay.
+func (s *Service) markUnreferenced(evacuated *extent.Row, rebuildHash uint64) error {
+	if err := s.fenceWriter(evacuated); err != nil {
+		return fmt.Errorf("fence the writer in every shard: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, stepTimeout)
+	defer cancel()
+	err := s.config.Metadata.UpdateExtent(ctx, extent.ID(evacuated.Id), func(row *extent.Row) (*extent.Row, error) {
+		if row.Length != evacuated.Length || s.mayGrow(row) {
+			return nil, errRowChanged
+		}
+		row.ReferenceEnd, row.ReferenceRebuildHash = new(uint64), rebuildHash
+		return row, nil
+	})
+	if errors.Is(err, extent.ErrNotFound) {
+		return nil
+	}
+	return err
 }
 
 // retainSource starts the retention of an extent again, once copies of its frames are durable and before records name them.

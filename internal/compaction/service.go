@@ -85,8 +85,9 @@ type Config struct {
 	GetStore func() *journal.Store
 	// ReadCommittedMap returns a map that includes every change committed before the call, which View may lack.
 	ReadCommittedMap func(context.Context) (*topology.Map, error)
-	// GetLossState is that of the node's repair.Service.
+	// GetLossState and NeedsRewrite are those of the node's repair.Service.
 	GetLossState func(context.Context) references.LossState
+	NeedsRewrite func(*extent.Row) bool
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

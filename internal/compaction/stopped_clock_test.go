@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -73,16 +72,5 @@ func TestI14GatewayWithAnOldEpochCannotCreateAnExpiredUpload(t *testing.T) {
 		}
 		require.ErrorIs(t, f.gateway.CreateUpload(t.Context(), bucketName, "key", &metadata.Upload{Id: []byte("other")}), metadata.ErrExtentFenced)
 		require.ErrorIs(t, f.gateway.PutPart(t.Context(), f.bucket, "key", []byte("id"), &metadata.Part{Number: 1}), metadata.ErrExtentFenced)
-	})
-}
-
-func TestI14OldSealTimeAloneDoesNotEndTheWaitForAFailedDisk(t *testing.T) {
-	t.Parallel()
-	runInCluster(t, func(t *testing.T, f *fixture) {
-		f.extents.SetDiskState(topology.DiskState_DISK_STATE_FAILED, 1)
-		require.True(t, NewService(f.getConfig(1)).mayGrow(&extent.Row{
-			Id: uint64(extent.NewID(1)), State: extent.State_STATE_SEALED, ReferenceEnd: new(uint64),
-			UnexaminedDisks: []topology.DiskID{1}, ClosedTime: time.Now().Add(-2 * failedDiskWait).Unix(),
-		}))
 	})
 }

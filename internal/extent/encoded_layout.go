@@ -2,6 +2,7 @@ package extent
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/tyto-store/tyto/internal/erasure"
@@ -164,9 +165,17 @@ func (s *FragmentSet) newPlacement(snapshot *topology.Snapshot) *placement {
 	return &placement{snapshot: snapshot, maxPerZone: s.GetFragmentCount() / topology.ZoneCount, maxPerNode: toleratedDiskCount}
 }
 
-// CountCopies is Layout.CountCopies for intact fragments.
+// CountCopies is Layout.CountCopies for intact fragments. Enough indexes make one copy, whatever devices they share.
 func (s *FragmentSet) CountCopies(snapshot *topology.Snapshot, fragments []*Fragment) int {
-	return max(0, len((&placement{snapshot: snapshot}).addAll(fragments).fragments)-int(s.DataCount)+1)
+	separateCount := len((&placement{snapshot: snapshot}).addAll(fragments).fragments)
+	if separateCount >= int(s.DataCount) {
+		return separateCount - int(s.DataCount) + 1
+	}
+	all := placement{fragments: FilterFragments(fragments, func(disk topology.DiskID) bool { return findNode(snapshot, disk) != nil })}
+	if len(all.listMissingIndexes(s.GetFragmentCount())) <= int(s.ParityCount) {
+		return 1
+	}
+	return 0
 }
 
 // SelectPlaced returns those of fragments that count toward a full placement, in which each zone has a third of the
@@ -219,6 +228,24 @@ func CountFragmentSlots(snapshot *topology.Snapshot) int {
 		p.addFromZone(zone, func(*topology.Node, *topology.Disk) int { return 0 }, p.listMissingIndexes(erasure.MaxFragmentCount), maxFragmentsPerZone+1, nil)
 		counts = append(counts, len(p.fragments))
 	}
+	slices.Sort(counts)
+	return counts[len(counts)-topology.ZoneCount]
+}
+
+// CountInstalledFragmentSlots is CountFragmentSlots once every failed disk has been replaced, and without decommissions.
+func CountInstalledFragmentSlots(snapshot *topology.Snapshot) int {
+	countsByZone := make(map[string]int)
+	for _, node := range snapshot.Nodes {
+		var installed []topology.DiskID
+		for _, disk := range node.Disks {
+			isReplacement := func(other *topology.Disk) bool { return other.Id > disk.Id && other.Path == disk.Path }
+			if disk.State != topology.DiskState_DISK_STATE_FAILED || !slices.ContainsFunc(node.Disks, isReplacement) {
+				installed = append(installed, disk.Id)
+			}
+		}
+		countsByZone[node.Zone] += min(len(snapshot.ListSeparateDisks(installed)), toleratedDiskCount)
+	}
+	counts := slices.AppendSeq(make([]int, topology.ZoneCount), maps.Values(countsByZone))
 	slices.Sort(counts)
 	return counts[len(counts)-topology.ZoneCount]
 }

@@ -119,6 +119,7 @@ func (s *services) startStorage() {
 			Transport: n.transport, View: view, Clock: config.Clock, Metadata: s.metadataClient, Writer: s.extentWriter,
 			Throttle: throttle, GetLossState: s.repair.GetLossState, GetStore: n.GetStore, Logger: logger, Registerer: registerer,
 			EncodeAfter: config.EncodeAfter, Retention: extent.RetentionPolicy{Window: config.SnapshotWindow, EpochInterval: config.EpochInterval},
+			NeedsRewrite: s.repair.NeedsRewrite,
 			ReadCommittedMap: func(ctx context.Context) (*topology.Map, error) {
 				return control.ReadCommittedMap(ctx, s.metadataClient, view)
 			},

@@ -16,7 +16,7 @@ const (
 	fragmentStepRestore
 	// fragmentStepDrop removes the replicas that are not retained, and the fragments that are surplus.
 	fragmentStepDrop
-	// fragmentStepUnlist removes entries of lost disks from the row, and deletes no file.
+	// fragmentStepUnlist removes entries from the row, and deletes no file. The orphan check lists a file again if it is needed.
 	fragmentStepUnlist
 	// fragmentStepRevert returns to the replicas, because the fragments cannot be decoded.
 	fragmentStepRevert
@@ -38,11 +38,20 @@ func (p *planner) planEncodedStep(row *extent.Row) step {
 	return p.planExamine(row)
 }
 
-// listKeptFragments is listKeptDisks for fragments.
+// listKeptFragments is listKeptDisks for fragments. A decommission does not wait for an incomplete one on a node that is down.
 func (p *planner) listKeptFragments(encoding *extent.Encoding) []*extent.Fragment {
+	isDraining := slices.ContainsFunc(encoding.Fragments, func(fragment *extent.Fragment) bool { return p.isDraining(fragment.Disk) })
 	return slices.DeleteFunc(slices.Clone(encoding.Fragments), func(fragment *extent.Fragment) bool {
-		status := p.disks[fragment.Disk]
-		return status != diskActive && status != diskAway && (status != diskFull || fragment.IsIncomplete)
+		switch p.disks[fragment.Disk] {
+		case diskActive:
+			return false
+		case diskAway:
+			return fragment.IsIncomplete && isDraining
+		case diskFull:
+			return fragment.IsIncomplete
+		default:
+			return true
+		}
 	})
 }
 
@@ -70,10 +79,7 @@ func (p *planner) planFragmentStep(row *extent.Row, cost topology.DiskCost, fail
 		return fragmentStep{}
 	}
 	if !p.mayDecode(row, p.isReachable) {
-		if !p.mayDecode(row, p.mayReturn) && slices.ContainsFunc(row.Disks, p.isReachable) {
-			return fragmentStep{kind: fragmentStepRevert}
-		}
-		return fragmentStep{}
+		return p.planRevert(row)
 	}
 	planRestore := func(status diskStatus) fragmentStep {
 		for _, fragment := range encoding.Fragments {
@@ -88,7 +94,7 @@ func (p *planner) planFragmentStep(row *extent.Row, cost topology.DiskCost, fail
 	}
 	kept := p.listKeptFragments(encoding)
 	if added := p.chooseAddedFragments(encoding, kept, cost); len(added) > 0 {
-		return fragmentStep{fragmentStepAdd, added[:1]}
+		return p.planFragmentAddition(row, added[0])
 	}
 	durable := slices.DeleteFunc(kept, (*extent.Fragment).GetIsIncomplete)
 	placed := set.SelectPlaced(p.snapshot, extent.FilterFragments(durable, p.isReachable))
@@ -98,20 +104,53 @@ func (p *planner) planFragmentStep(row *extent.Row, cost topology.DiskCost, fail
 		}
 		return fragmentStep{}
 	}
-	if remaining := extent.FilterFragments(encoding.Fragments, func(disk topology.DiskID) bool { return p.disks[disk] != diskLost }); len(remaining) < len(encoding.Fragments) && set.IsFullyPlaced(p.snapshot, durable) {
+	if remaining := p.removeSupersededFragments(encoding, durable); len(remaining) < len(encoding.Fragments) {
 		return fragmentStep{fragmentStepUnlist, remaining}
 	}
-	// On a full disk this can only confirm a file that is intact.
+	// On a full disk this can only repair a file that has its full length.
 	return planRestore(diskFull)
+}
+
+// planRevert returns the step for a row whose reachable fragments cannot be decoded.
+func (p *planner) planRevert(row *extent.Row) fragmentStep {
+	replicas := topology.FilterDisks(row.Disks, p.isReachable)
+	isNotLost := func(disk topology.DiskID) bool { return p.disks[disk] != diskLost }
+	if len(replicas) > 0 && !p.mayDecode(row, p.mayReturn) || slices.ContainsFunc(replicas, row.IsComplete) && !p.mayDecode(row, isNotLost) {
+		return fragmentStep{kind: fragmentStepRevert}
+	}
+	return fragmentStep{}
+}
+
+// planFragmentAddition first unlists the latest destination that refuses its file, if row has as many of those as indexes.
+func (p *planner) planFragmentAddition(row *extent.Row, added *extent.Fragment) fragmentStep {
+	fragments := row.Encoding.Fragments
+	refused := slices.DeleteFunc(slices.Clone(fragments), func(fragment *extent.Fragment) bool {
+		return !fragment.IsIncomplete || p.disks[fragment.Disk] != diskFull
+	})
+	if len(refused) >= row.Encoding.Set.GetFragmentCount() && p.countIntactCopies(row) > 0 {
+		return fragmentStep{fragmentStepUnlist, slices.DeleteFunc(slices.Clone(fragments), refused[len(refused)-1].IsSameFile)}
+	}
+	return fragmentStep{fragmentStepAdd, []*extent.Fragment{added}}
+}
+
+// removeSupersededFragments returns the entries that stay listed. Those of lost disks go once durable is fully placed. Before
+// that, one goes only if its disk has left the map, or is not expected to return and a reachable disk has its index.
+func (p *planner) removeSupersededFragments(encoding *extent.Encoding, durable []*extent.Fragment) []*extent.Fragment {
+	isFullyPlaced := encoding.Set.IsFullyPlaced(p.snapshot, durable)
+	return slices.DeleteFunc(slices.Clone(encoding.Fragments), func(fragment *extent.Fragment) bool {
+		if p.disks[fragment.Disk] != diskLost || isFullyPlaced {
+			return p.disks[fragment.Disk] == diskLost
+		}
+		disk, _ := p.snapshot.FindDisk(fragment.Disk)
+		isReplacement := func(other *extent.Fragment) bool { return other.Index == fragment.Index && p.isReachable(other.Disk) }
+		return !p.mayReturn(fragment.Disk) && (disk == nil || slices.ContainsFunc(durable, isReplacement))
+	})
 }
 
 // chooseAddedFragments returns the fragments that kept lacks and that have a disk. While few are reachable, it does
 // not wait for the others, and accepts any zone.
 func (p *planner) chooseAddedFragments(encoding *extent.Encoding, kept []*extent.Fragment, cost topology.DiskCost) []*extent.Fragment {
 	set := encoding.Set
-	if len(encoding.Fragments) >= 2*set.GetFragmentCount() {
-		return nil // The destinations keep failing.
-	}
 	activeCost := func(node *topology.Node, disk *topology.Disk) int {
 		if p.disks[disk.Id] != diskActive {
 			return -1
@@ -120,8 +159,11 @@ func (p *planner) chooseAddedFragments(encoding *extent.Encoding, kept []*extent
 	}
 	reachable := extent.FilterFragments(kept, p.isReachable)
 	draining := extent.FilterFragments(encoding.ListCompleteFragments(), func(disk topology.DiskID) bool { return p.disks[disk] == diskDraining })
-	if len(reachable) == len(encoding.Fragments) || set.CountCopies(p.snapshot, slices.Concat(reachable, draining)) >= minReachableCopies {
-		return set.ChooseFragments(p.snapshot, kept, encoding.Fragments, activeCost)
+	if set.CountCopies(p.snapshot, slices.Concat(reachable, draining)) >= minReachableCopies {
+		added := set.ChooseFragments(p.snapshot, kept, encoding.Fragments, activeCost)
+		if len(added) > 0 || set.CountCopies(p.snapshot, reachable) >= minReachableCopies {
+			return added
+		}
 	}
 	if added := set.ChooseFragments(p.snapshot, reachable, encoding.Fragments, activeCost); len(added) > 0 {
 		return added

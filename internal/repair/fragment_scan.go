@@ -83,6 +83,9 @@ func (s *Summary) addStoredBytes(row *extent.Row, plan *planner, coldTime int64)
 		s.EncodedBytes += row.Length
 		s.RawBytes += row.Encoding.Set.GetFileLength() * uint64(len(row.Encoding.Fragments))
 	}
+	if slices.ContainsFunc(row.UnexaminedDisks, func(disk topology.DiskID) bool { return !plan.isReachable(disk) && plan.mayReturn(disk) }) {
+		s.UnexaminedBytes += row.Length
+	}
 	if row.HasFinalLength() && row.ClosedTime <= coldTime && len(row.Disks) > 0 && len(row.UnexaminedDisks) == 0 && !row.IsRetained(plan.snapshot, plan.wallTime) {
 		s.EncodingBacklogBytes += row.Length
 	}

@@ -99,7 +99,7 @@ func (s *Service) collectSummaries(ctx context.Context, getLeader func(topology.
 func newSummary(mapVersion uint64) *Summary {
 	return &Summary{
 		MapVersion: mapVersion, BytesByCopyCount: make([]uint64, extent.Replicated.CopyCount+1), DrainingReplicaCounts: make(map[uint32]uint64),
-		DrainingLastCopyCounts: make(map[uint32]uint64),
+		DrainingLastCopyCounts: make(map[uint32]uint64), DrainingWaitMasks: make(map[uint32]uint32),
 	}
 }
 
@@ -111,6 +111,9 @@ func (s *Summary) add(other *Summary) {
 	for node, count := range other.DrainingLastCopyCounts {
 		s.DrainingLastCopyCounts[node] += count
 	}
+	for node, mask := range other.DrainingWaitMasks {
+		s.DrainingWaitMasks[node] |= mask
+	}
 	for count, byteCount := range other.BytesByCopyCount {
 		s.BytesByCopyCount[min(count, extent.Replicated.CopyCount)] += byteCount
 	}
@@ -119,6 +122,7 @@ func (s *Summary) add(other *Summary) {
 	s.RawBytes += other.RawBytes
 	s.EncodedBytes += other.EncodedBytes
 	s.EncodingBacklogBytes += other.EncodingBacklogBytes
+	s.UnexaminedBytes += other.UnexaminedBytes
 	s.PendingBytes += other.PendingBytes
 	s.RebalanceBytes += other.RebalanceBytes
 	s.UnsealedCount += other.UnsealedCount

@@ -18,7 +18,8 @@ const (
 	writerGracePeriod = 3 * time.Second
 	// minReachableCopies is the number of reachable copies below which repair starts without a grace period.
 	minReachableCopies = 3
-	// maxFailingDestinations bounds the replicas of a row that were replaced because their disks refuse writes.
+	// maxFailingDestinations is the number of incomplete replicas on disks that refuse writes from which a row unlists the
+	// latest of them before it lists another destination.
 	maxFailingDestinations = 8
 )
 
@@ -55,6 +56,11 @@ type planner struct {
 	failingDisks []topology.DiskID
 	// absentWriters are the nodes that have been down for writerGracePeriod.
 	absentWriters []topology.NodeID
+	// restartingNodes have been down for at most restartDowntime.
+	restartingNodes []topology.NodeID
+	// installedSlotCount is extent.CountInstalledFragmentSlots.
+	installedSlotCount int
+	hasDrainingNode    bool
 	// wallTime is the argument of Row.IsRetained.
 	wallTime time.Time
 }
@@ -65,6 +71,7 @@ func newPlanner(snapshot *topology.Snapshot, getDowntime func(topology.NodeID) t
 		isZoneUp[node.Zone] = isZoneUp[node.Zone] || len(node.Disks) > 0 && getDowntime(node.Id) == 0
 	}
 	p := &planner{snapshot: snapshot, disks: make(map[topology.DiskID]diskStatus)}
+	p.installedSlotCount = extent.CountInstalledFragmentSlots(snapshot)
 	for _, node := range snapshot.Nodes {
 		downtime, grace := getDowntime(node.Id), gracePeriod
 		if !isZoneUp[node.Zone] {
@@ -72,6 +79,10 @@ func newPlanner(snapshot *topology.Snapshot, getDowntime func(topology.NodeID) t
 		}
 		if downtime > writerGracePeriod {
 			p.absentWriters = append(p.absentWriters, node.Id)
+		}
+		p.hasDrainingNode = p.hasDrainingNode || node.Draining
+		if downtime > 0 && downtime <= restartDowntime {
+			p.restartingNodes = append(p.restartingNodes, node.Id)
 		}
 		for _, disk := range node.Disks {
 			switch {
@@ -129,6 +140,21 @@ func (p *planner) listIntactDisks(row *extent.Row) []topology.DiskID {
 // countIntactCopies returns 0 if the intact disks do not supply every byte.
 func (p *planner) countIntactCopies(row *extent.Row) int {
 	return row.GetLayout().CountCopies(p.snapshot, p.listIntactDisks(row))
+}
+
+// isDraining reports whether the node of disk is being decommissioned, up or down.
+func (p *planner) isDraining(disk topology.DiskID) bool {
+	_, node := p.snapshot.FindDisk(disk)
+	return node.GetDraining()
+}
+
+// listRemainingDisks is listIntactDisks without the nodes that are being decommissioned.
+func (p *planner) listRemainingDisks(row *extent.Row) []topology.DiskID {
+	return topology.FilterDisks(row.ListCompleteDisks(), func(disk topology.DiskID) bool { return p.disks[disk] > diskDraining })
+}
+
+func (p *planner) countRemainingCopies(row *extent.Row) int {
+	return row.GetLayout().CountCopies(p.snapshot, p.listRemainingDisks(row))
 }
 
 // listKeptDisks returns the disks that have a copy that is to stay, or will have one without a new disk.
@@ -219,7 +245,7 @@ func (p *planner) planCopy(row *extent.Row, cost topology.DiskCost) step {
 		}
 	}
 	existing := p.listKeptDisks(row)
-	if p.countIntactCopies(row) < minReachableCopies {
+	if p.countRemainingCopies(row) < minReachableCopies {
 		existing = topology.FilterDisks(existing, p.isReachable)
 	}
 	if hasDrainingCopy(p.snapshot, row) {
@@ -242,7 +268,10 @@ func (p *planner) planCopy(row *extent.Row, cost topology.DiskCost) step {
 		return cost(node, disk)
 	})
 	failing := topology.FilterDisks(row.IncompleteDisks, func(disk topology.DiskID) bool { return slices.Contains(p.failingDisks, disk) })
-	if added != 0 && len(failing) < maxFailingDestinations {
+	if added != 0 && len(failing) >= maxFailingDestinations && row.HasFinalLength() && p.countIntactCopies(row) > 0 {
+		return step{stepDrop, failing[len(failing)-1]}
+	}
+	if added != 0 {
 		return step{stepAdd, added}
 	}
 	if len(failing) > 0 {

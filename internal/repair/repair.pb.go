@@ -21,6 +21,74 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// DrainWait is the reason for which an extent still needs a draining node.
+type DrainWait int32
+
+const (
+	DrainWait_DRAIN_WAIT_NONE DrainWait = 0
+	// Repair is copying its files.
+	DrainWait_DRAIN_WAIT_COPY DrainWait = 1
+	// The last attempt to copy them has failed.
+	DrainWait_DRAIN_WAIT_FAILING_COPY DrainWait = 2
+	// No running disk can take them.
+	DrainWait_DRAIN_WAIT_DESTINATION DrainWait = 3
+	// Compaction must rewrite it, because its zone has too few disks for its code.
+	DrainWait_DRAIN_WAIT_REWRITE DrainWait = 4
+	// Its length is not final, or has not been compared with the records.
+	DrainWait_DRAIN_WAIT_SEAL DrainWait = 5
+	// It has no intact copy on reachable disks.
+	DrainWait_DRAIN_WAIT_INTACT_COPY DrainWait = 6
+)
+
+// Enum value maps for DrainWait.
+var (
+	DrainWait_name = map[int32]string{
+		0: "DRAIN_WAIT_NONE",
+		1: "DRAIN_WAIT_COPY",
+		2: "DRAIN_WAIT_FAILING_COPY",
+		3: "DRAIN_WAIT_DESTINATION",
+		4: "DRAIN_WAIT_REWRITE",
+		5: "DRAIN_WAIT_SEAL",
+		6: "DRAIN_WAIT_INTACT_COPY",
+	}
+	DrainWait_value = map[string]int32{
+		"DRAIN_WAIT_NONE":         0,
+		"DRAIN_WAIT_COPY":         1,
+		"DRAIN_WAIT_FAILING_COPY": 2,
+		"DRAIN_WAIT_DESTINATION":  3,
+		"DRAIN_WAIT_REWRITE":      4,
+		"DRAIN_WAIT_SEAL":         5,
+		"DRAIN_WAIT_INTACT_COPY":  6,
+	}
+)
+
+func (x DrainWait) Enum() *DrainWait {
+	p := new(DrainWait)
+	*p = x
+	return p
+}
+
+func (x DrainWait) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DrainWait) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_repair_repair_proto_enumTypes[0].Descriptor()
+}
+
+func (DrainWait) Type() protoreflect.EnumType {
+	return &file_internal_repair_repair_proto_enumTypes[0]
+}
+
+func (x DrainWait) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DrainWait.Descriptor instead.
+func (DrainWait) EnumDescriptor() ([]byte, []int) {
+	return file_internal_repair_repair_proto_rawDescGZIP(), []int{0}
+}
+
 // Summary is the redundancy of a set of extents. Sizes count each extent once, whatever its copies,
 // and leave out the extents that a live writer is still appending to.
 type Summary struct {
@@ -63,8 +131,12 @@ type Summary struct {
 	// The logical bytes that are erasure-coded, and those that are due for it and still have replicas.
 	EncodedBytes         uint64 `protobuf:"varint,58,opt,name=encoded_bytes,json=encodedBytes,proto3" json:"encoded_bytes,omitempty"`
 	EncodingBacklogBytes uint64 `protobuf:"varint,59,opt,name=encoding_backlog_bytes,json=encodingBacklogBytes,proto3" json:"encoding_backlog_bytes,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For each draining node, the bit 1 << DrainWait for every cause of its draining_replica_counts.
+	DrainingWaitMasks map[uint32]uint32 `protobuf:"bytes,70,rep,name=draining_wait_masks,json=drainingWaitMasks,proto3" json:"draining_wait_masks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The bytes of the extents that compaction skips, because their seals missed a disk whose node is down and may return.
+	UnexaminedBytes uint64 `protobuf:"varint,71,opt,name=unexamined_bytes,json=unexaminedBytes,proto3" json:"unexamined_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -233,6 +305,20 @@ func (x *Summary) GetEncodedBytes() uint64 {
 func (x *Summary) GetEncodingBacklogBytes() uint64 {
 	if x != nil {
 		return x.EncodingBacklogBytes
+	}
+	return 0
+}
+
+func (x *Summary) GetDrainingWaitMasks() map[uint32]uint32 {
+	if x != nil {
+		return x.DrainingWaitMasks
+	}
+	return nil
+}
+
+func (x *Summary) GetUnexaminedBytes() uint64 {
+	if x != nil {
+		return x.UnexaminedBytes
 	}
 	return 0
 }
@@ -499,7 +585,8 @@ var File_internal_repair_repair_proto protoreflect.FileDescriptor
 
 const file_internal_repair_repair_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\x8b\t\n" +
+	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\xd9\n" +
+	"\n" +
 	"\aSummary\x12-\n" +
 	"\x13bytes_by_copy_count\x18\x01 \x03(\x04R\x10bytesByCopyCount\x124\n" +
 	"\x16under_replicated_bytes\x18\x02 \x01(\x04R\x14underReplicatedBytes\x12#\n" +
@@ -522,13 +609,18 @@ const file_internal_repair_repair_proto_rawDesc = "" +
 	"\rlogical_bytes\x188 \x01(\x04R\flogicalBytes\x12\x1b\n" +
 	"\traw_bytes\x189 \x01(\x04R\brawBytes\x12#\n" +
 	"\rencoded_bytes\x18: \x01(\x04R\fencodedBytes\x124\n" +
-	"\x16encoding_backlog_bytes\x18; \x01(\x04R\x14encodingBacklogBytes\x1aH\n" +
+	"\x16encoding_backlog_bytes\x18; \x01(\x04R\x14encodingBacklogBytes\x12[\n" +
+	"\x13draining_wait_masks\x18F \x03(\v2+.tyto.repair.Summary.DrainingWaitMasksEntryR\x11drainingWaitMasks\x12)\n" +
+	"\x10unexamined_bytes\x18G \x01(\x04R\x0funexaminedBytes\x1aH\n" +
 	"\x1aDrainingReplicaCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aI\n" +
 	"\x1bDrainingLastCopyCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"a\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aD\n" +
+	"\x16DrainingWaitMasksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"a\n" +
 	"\x0eSummaryRequest\x12#\n" +
 	"\rcheck_lengths\x18\x01 \x01(\bR\fcheckLengths\x12*\n" +
 	"\x11accepts_last_scan\x18\x02 \x01(\bR\x0facceptsLastScan\"\xa4\x01\n" +
@@ -546,7 +638,15 @@ const file_internal_repair_repair_proto_rawDesc = "" +
 	"\x0ffirst_extent_id\x18\x02 \x01(\x06R\rfirstExtentId\"6\n" +
 	"\x15UnrecoverableResponse\x12\x1d\n" +
 	"\n" +
-	"extent_ids\x18\x01 \x03(\x06R\textentIdsB,Z*github.com/tyto-store/tyto/internal/repairb\x06proto3"
+	"extent_ids\x18\x01 \x03(\x06R\textentIds*\xb7\x01\n" +
+	"\tDrainWait\x12\x13\n" +
+	"\x0fDRAIN_WAIT_NONE\x10\x00\x12\x13\n" +
+	"\x0fDRAIN_WAIT_COPY\x10\x01\x12\x1b\n" +
+	"\x17DRAIN_WAIT_FAILING_COPY\x10\x02\x12\x1a\n" +
+	"\x16DRAIN_WAIT_DESTINATION\x10\x03\x12\x16\n" +
+	"\x12DRAIN_WAIT_REWRITE\x10\x04\x12\x13\n" +
+	"\x0fDRAIN_WAIT_SEAL\x10\x05\x12\x1a\n" +
+	"\x16DRAIN_WAIT_INTACT_COPY\x10\x06B,Z*github.com/tyto-store/tyto/internal/repairb\x06proto3"
 
 var (
 	file_internal_repair_repair_proto_rawDescOnce sync.Once
@@ -560,28 +660,32 @@ func file_internal_repair_repair_proto_rawDescGZIP() []byte {
 	return file_internal_repair_repair_proto_rawDescData
 }
 
-var file_internal_repair_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_repair_repair_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_repair_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_repair_repair_proto_goTypes = []any{
-	(*Summary)(nil),               // 0: tyto.repair.Summary
-	(*SummaryRequest)(nil),        // 1: tyto.repair.SummaryRequest
-	(*SummaryResponse)(nil),       // 2: tyto.repair.SummaryResponse
-	(*IncarnationResponse)(nil),   // 3: tyto.repair.IncarnationResponse
-	(*UnrecoverableRequest)(nil),  // 4: tyto.repair.UnrecoverableRequest
-	(*UnrecoverableResponse)(nil), // 5: tyto.repair.UnrecoverableResponse
-	nil,                           // 6: tyto.repair.Summary.DrainingReplicaCountsEntry
-	nil,                           // 7: tyto.repair.Summary.DrainingLastCopyCountsEntry
-	nil,                           // 8: tyto.repair.SummaryResponse.ShardsEntry
+	(DrainWait)(0),                // 0: tyto.repair.DrainWait
+	(*Summary)(nil),               // 1: tyto.repair.Summary
+	(*SummaryRequest)(nil),        // 2: tyto.repair.SummaryRequest
+	(*SummaryResponse)(nil),       // 3: tyto.repair.SummaryResponse
+	(*IncarnationResponse)(nil),   // 4: tyto.repair.IncarnationResponse
+	(*UnrecoverableRequest)(nil),  // 5: tyto.repair.UnrecoverableRequest
+	(*UnrecoverableResponse)(nil), // 6: tyto.repair.UnrecoverableResponse
+	nil,                           // 7: tyto.repair.Summary.DrainingReplicaCountsEntry
+	nil,                           // 8: tyto.repair.Summary.DrainingLastCopyCountsEntry
+	nil,                           // 9: tyto.repair.Summary.DrainingWaitMasksEntry
+	nil,                           // 10: tyto.repair.SummaryResponse.ShardsEntry
 }
 var file_internal_repair_repair_proto_depIdxs = []int32{
-	6, // 0: tyto.repair.Summary.draining_replica_counts:type_name -> tyto.repair.Summary.DrainingReplicaCountsEntry
-	7, // 1: tyto.repair.Summary.draining_last_copy_counts:type_name -> tyto.repair.Summary.DrainingLastCopyCountsEntry
-	8, // 2: tyto.repair.SummaryResponse.shards:type_name -> tyto.repair.SummaryResponse.ShardsEntry
-	0, // 3: tyto.repair.SummaryResponse.ShardsEntry.value:type_name -> tyto.repair.Summary
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7,  // 0: tyto.repair.Summary.draining_replica_counts:type_name -> tyto.repair.Summary.DrainingReplicaCountsEntry
+	8,  // 1: tyto.repair.Summary.draining_last_copy_counts:type_name -> tyto.repair.Summary.DrainingLastCopyCountsEntry
+	9,  // 2: tyto.repair.Summary.draining_wait_masks:type_name -> tyto.repair.Summary.DrainingWaitMasksEntry
+	10, // 3: tyto.repair.SummaryResponse.shards:type_name -> tyto.repair.SummaryResponse.ShardsEntry
+	1,  // 4: tyto.repair.SummaryResponse.ShardsEntry.value:type_name -> tyto.repair.Summary
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_repair_repair_proto_init() }
@@ -594,13 +698,14 @@ func file_internal_repair_repair_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_repair_repair_proto_rawDesc), len(file_internal_repair_repair_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   9,
+			NumEnums:      1,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_repair_repair_proto_goTypes,
 		DependencyIndexes: file_internal_repair_repair_proto_depIdxs,
+		EnumInfos:         file_internal_repair_repair_proto_enumTypes,
 		MessageInfos:      file_internal_repair_repair_proto_msgTypes,
 	}.Build()
 	File_internal_repair_repair_proto = out.File

@@ -65,7 +65,7 @@ func (p *planner) awaitsFence(row *extent.Row) bool {
 // needsReferenceScan reports whether only the records can show how long the extent of row must be.
 func (p *planner) needsReferenceScan(row *extent.Row, writer writerStatus) bool {
 	switch {
-	case row.NeedsReferenceScan, row.LacksReferencedBytes(), p.hasLostAllReplicas(row):
+	case row.NeedsReferenceScan, row.LacksReferencedBytes(), p.hasLostAllReplicas(row), p.hasLastCopyOnDrainingNode(row):
 		return true
 	case row.ReferenceEnd != nil:
 		return false
@@ -83,21 +83,6 @@ func (p *planner) needsReferenceScan(row *extent.Row, writer writerStatus) bool 
 		return hasDrainingCopy(p.snapshot, row) ||
 			writer == writerDead && !slices.ContainsFunc(topology.SubtractDisks(row.WriteDisks, row.ExaminedDisks), p.mayReturn)
 	}
-}
-
-// listNeededDisks returns the disks whose removal could lose bytes of row, or leave them with too few copies (I12).
-func (p *planner) listNeededDisks(row *extent.Row) []topology.DiskID {
-	needed := row.UnexaminedDisks
-	if row.IsEncoded() {
-		return topology.AppendMissingDisks(topology.AppendMissingDisks(row.ListDataDisks(), row.Disks), topology.FilterDisks(needed, p.isReachable))
-	}
-	if row.IsTailUnreferenced() && (row.Length == 0 || p.isFullyPlaced(row, p.listDurableDisks(row))) {
-		needed = slices.DeleteFunc(topology.FilterDisks(needed, p.isReachable), p.mayRefuseFence)
-	}
-	if row.Length > 0 || !row.HasFinalLength() {
-		return topology.AppendMissingDisks(row.Disks, needed)
-	}
-	return needed
 }
 
 // scanReferencesContinuously sets ReferenceEnd in the rows that need it. A row that lacks referenced bytes is

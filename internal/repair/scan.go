@@ -134,19 +134,12 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	id, intact := extent.ID(row.Id), s.plan.listIntactDisks(row)
 	copyCount := s.plan.countIntactCopies(row)
 	summary.BytesByCopyCount[min(copyCount, len(summary.BytesByCopyCount)-1)] += row.Length
-	if !s.plan.isFullyPlaced(row, intact) {
+	// The source of a rewrite can stay for the snapshot window or a deletion hold, and its code may fit the disks no more.
+	isRewritten := row.IsEncoded() && row.IsUnreferenced() && copyCount > 0
+	if !s.plan.isFullyPlaced(row, intact) && !isRewritten {
 		summary.UnderReplicatedBytes += row.Length
 	}
-	for _, disk := range s.plan.listNeededDisks(row) {
-		if _, node := s.plan.snapshot.FindDisk(disk); node.GetDraining() {
-			summary.DrainingReplicaCounts[node.Id]++
-			mayBeLastCopy := row.LacksReferencedBytes() && slices.Contains(row.UnexaminedDisks, disk) ||
-				row.Length > 0 && copyCount == 0
-			if mayBeLastCopy && !s.plan.isReachable(disk) {
-				summary.DrainingLastCopyCounts[node.Id]++
-			}
-		}
-	}
+	s.addDrainWaits(row, summary)
 	if row.LacksReferencedBytes() {
 		summary.BytesByCopyCount[0] += row.GetReferenceEnd() - row.Length
 		summary.UnderReplicatedBytes += row.GetReferenceEnd() - row.Length

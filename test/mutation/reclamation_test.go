@@ -11,7 +11,6 @@ func TestReclamationRules(t *testing.T) {
 		{failpoint: "ignore-frame-outside-its-row", directory: "internal/metadata/client", run: "TestI12MoveFollowsAFrameOutOfItsLocatedRow"},
 		{failpoint: "delete-standby-after-timeout", directory: "internal/compaction", run: "TestI14Writer"},
 		{failpoint: "date-upload-in-fenced-epoch", directory: "internal/compaction", run: "TestI14Gateway"},
-		{failpoint: "trust-seal-time", directory: "internal/compaction", run: "TestI14OldSealTime"},
 	})
 }
 

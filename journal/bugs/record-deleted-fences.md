@@ -18,6 +18,6 @@ deleted, on a node that was not decommissioned. Before, any lost or failed disk 
 The first version exempted an extent with fewer than five files for any disk that was lost within 120 s of its seal, which a reviewer (a model) showed could hide a leak.
 A disk without a file now counts only if it existed before the extent, was not lost over 30 s before it, and received no other replica while the extent was open.
 
-**Not changed.** The product. Dead bytes in the extents that were open when a disk was lost still take space for seven days.
+**Not changed.** The product. Dead bytes in the extents that were open when a disk was lost still took space for seven days, until [a later fix](lost-disk-keeps-deleted-bytes.md) ended that wait and this exemption.
 
 **Test.** `TestOnlyASealThatMissedALostDiskExemptsAnExtent`. In a further run with logged rows, the checker exempted all 19 waiting extents, and none of the other 10.

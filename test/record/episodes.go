@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -143,7 +144,7 @@ var faultKinds = map[string]struct {
 			}
 		}
 		target.stopProcess(syscall.SIGKILL)
-		requireSuccess(observedDisks.deleteDisks(target.getPath(), getTime(), true))
+		requireSuccess(os.RemoveAll(target.getPath()))
 		target.replacementCount++
 		target.name = fmt.Sprint(target.zone, target.index/3+1, "-", target.replacementCount)
 		target.startProcess()

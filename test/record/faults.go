@@ -161,7 +161,7 @@ func (e *episode) startFault(action string, targets []*node) (endFault func()) {
 			stopNodes(targets, syscall.SIGKILL)
 			for _, n := range targets {
 				if action == "empty-disk" {
-					requireSuccess(observedDisks.deleteDisks(n.getPath(map[string]string{"0": "disk0", "1": "disk1", "journal": "journal"}[disk]), getTime(), false))
+					requireSuccess(os.RemoveAll(n.getPath(map[string]string{"0": "disk0", "1": "disk1", "journal": "journal"}[disk])))
 				}
 			}
 			startNodes(targets)
@@ -169,7 +169,7 @@ func (e *episode) startFault(action string, targets []*node) (endFault func()) {
 	case "wipe":
 		stopNodes(targets, syscall.SIGKILL)
 		for _, n := range targets {
-			requireSuccess(observedDisks.deleteDisks(n.getPath(), getTime(), false))
+			requireSuccess(os.RemoveAll(n.getPath()))
 		}
 		return restartNodes
 	case "delete-files":

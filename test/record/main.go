@@ -94,7 +94,6 @@ func main() {
 	for _, n := range nodes {
 		go monitorMetrics(n)
 	}
-	startDiskMonitor()
 	firstMasterKeyID := getStatus().MasterKeyID
 	var clients sync.WaitGroup
 	startLoad(&clients)

@@ -14,16 +14,15 @@ func checkReclamation() {
 		return
 	}
 	promiseReclamation.verify(waitUntil(60, deleteAllBuckets), "buckets remain after their deletion")
-	var totalBytes, waitingBytes int64
+	var totalBytes int64
 	var largeFiles []string
 	isReclaimed := waitUntil(180, func() bool {
 		paths, _ := filepath.Glob(filepath.Join(*runDirectory, "disks", "*", "*", "extents", "*"))
-		totalBytes, waitingBytes, largeFiles = 0, 0, nil
+		totalBytes, largeFiles = 0, nil
 		for _, path := range paths {
 			if info, err := os.Stat(path); err == nil {
-				if totalBytes += info.Size(); observedDisks.mayAwaitLostDisk(filepath.Base(path)) {
-					waitingBytes += info.Size()
-				} else if info.Size() > 1<<20 {
+				totalBytes += info.Size()
+				if info.Size() > 1<<20 {
 					largeFiles = append(largeFiles, path)
 				}
 			}
@@ -40,5 +39,5 @@ func checkReclamation() {
 		return len(largeFiles) == 0
 	})
 	promiseReclamation.verify(isReclaimed, "%d fragments and replicas over 1 MiB remain 3 min after the deletion of all objects: %v", len(largeFiles), largeFiles)
-	logProgress("%d KiB of extents remain after the deletion of all objects, of which %d KiB may wait for a lost disk", totalBytes>>10, waitingBytes>>10)
+	logProgress("%d KiB of extents remain after the deletion of all objects", totalBytes>>10)
 }

@@ -56,4 +56,4 @@ After each step it checks that no index has lost its last entry on a disk of the
 | A decommission while another zone is down | 45 | 50 |
 | 45 destinations that refuse writes | 60 | 60 |
 
-The new one passes 1,000 sequences of each. The planner's choice of disks is random, so a seed does not replay exactly.
+The new one passes 21,000 sequences of each. The planner's choice of disks is random, so a seed does not replay exactly.

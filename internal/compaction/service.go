@@ -44,6 +44,7 @@ const (
 	minIdleEpochs = 144
 
 	// These are multiples of Config.Interval.
+	callSweepIntervals   = 30
 	layoutSweepIntervals = 60
 	fenceSweepIntervals  = 60
 	retryIntervals       = 3
@@ -69,6 +70,7 @@ type Metadata interface {
 	FenceExtent(ctx context.Context, id extent.ID) error
 	FenceEpochs(ctx context.Context, shard *topology.Shard, watermark uint32) error
 	MoveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame, segments []*extent.Segment) error
+	ExpireCallResults(ctx context.Context, shard *topology.Shard, cutoff *metadata.ActivityTime) error
 	DropUnusedLayouts(ctx context.Context, shard *topology.Shard) (int, error)
 }
 
@@ -204,6 +206,7 @@ func (s *Service) Run(ctx context.Context) {
 		}
 	}
 	s.workers.Go(func() { s.repeat(interval, s.runPass) })
+	s.workers.Go(func() { s.repeat(callSweepIntervals*interval, s.expireCallResults) })
 	s.workers.Go(func() { s.repeat(layoutSweepIntervals*interval, s.dropUnusedLayouts) })
 	s.workers.Go(func() { s.repeat(fenceSweepIntervals*interval, s.raiseWatermarks) })
 	s.workers.Go(func() { s.repeat(interval, s.requestSearch) })

@@ -61,6 +61,10 @@ const (
 	Operation_OPERATION_PUT_LONG_PART Operation = 20
 	// OPERATION_MOVE_SEGMENTS for moves that each name a row. STATUS_CONFLICT means that a frame was not in its row.
 	Operation_OPERATION_MOVE_LOCATED_SEGMENTS Operation = 21
+	// value: the CallResult that a gateway has reached without another commit. Also uses conditions, which it does not evaluate.
+	Operation_OPERATION_STORE_CALL_RESULT Operation = 24
+	// Deletes the key's results under call_ids, except those stored after idle_since.
+	Operation_OPERATION_EXPIRE_CALL_RESULTS Operation = 25
 	// OPERATION_DELETE_OBJECT with version_id and conditions, for a noncurrent version with retained_count newer ones, or a
 	// delete marker that is its key's only version. Otherwise the status is STATUS_PRECONDITION_FAILED.
 	Operation_OPERATION_EXPIRE_VERSION Operation = 40
@@ -86,6 +90,8 @@ var (
 		15: "OPERATION_RAISE_REVOCATION_FLOOR",
 		20: "OPERATION_PUT_LONG_PART",
 		21: "OPERATION_MOVE_LOCATED_SEGMENTS",
+		24: "OPERATION_STORE_CALL_RESULT",
+		25: "OPERATION_EXPIRE_CALL_RESULTS",
 		40: "OPERATION_EXPIRE_VERSION",
 	}
 	Operation_value = map[string]int32{
@@ -106,6 +112,8 @@ var (
 		"OPERATION_RAISE_REVOCATION_FLOOR": 15,
 		"OPERATION_PUT_LONG_PART":          20,
 		"OPERATION_MOVE_LOCATED_SEGMENTS":  21,
+		"OPERATION_STORE_CALL_RESULT":      24,
+		"OPERATION_EXPIRE_CALL_RESULTS":    25,
 		"OPERATION_EXPIRE_VERSION":         40,
 	}
 )
@@ -164,6 +172,9 @@ const (
 	Status_STATUS_OUTCOME_UNKNOWN        Status = 16
 	Status_STATUS_INVALID_REQUEST        Status = 17
 	Status_STATUS_BELOW_REVOCATION_FLOOR Status = 19
+	// Another attempt of the client's call has its result, which QUERY_REQUEST_RESULT returns.
+	Status_STATUS_CALL_DECIDED           Status = 24
+	Status_STATUS_VERSIONING_NOT_ENABLED Status = 25
 )
 
 // Enum value maps for Status.
@@ -188,6 +199,8 @@ var (
 		16: "STATUS_OUTCOME_UNKNOWN",
 		17: "STATUS_INVALID_REQUEST",
 		19: "STATUS_BELOW_REVOCATION_FLOOR",
+		24: "STATUS_CALL_DECIDED",
+		25: "STATUS_VERSIONING_NOT_ENABLED",
 	}
 	Status_value = map[string]int32{
 		"STATUS_OK":                     0,
@@ -209,6 +222,8 @@ var (
 		"STATUS_OUTCOME_UNKNOWN":        16,
 		"STATUS_INVALID_REQUEST":        17,
 		"STATUS_BELOW_REVOCATION_FLOOR": 19,
+		"STATUS_CALL_DECIDED":           24,
+		"STATUS_VERSIONING_NOT_ENABLED": 25,
 	}
 )
 
@@ -364,7 +379,8 @@ type Command struct {
 	TimeFloor int64 `protobuf:"varint,22,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
 	// The revocation version of the map with which the gateway has checked its client's access key, or 0 if the command
 	// has no client. Release 0.3 omits and ignores it.
-	RevocationVersion uint64 `protobuf:"varint,24,opt,name=revocation_version,json=revocationVersion,proto3" json:"revocation_version,omitempty"`
+	RevocationVersion uint64   `protobuf:"varint,24,opt,name=revocation_version,json=revocationVersion,proto3" json:"revocation_version,omitempty"`
+	CallIds           [][]byte `protobuf:"bytes,27,rep,name=call_ids,json=callIds,proto3" json:"call_ids,omitempty"`
 	// The bucket's state under bucket_generation. This and the next two fields need topology.FeatureVersioning.
 	Versioning Versioning `protobuf:"varint,32,opt,name=versioning,proto3,enum=tyto.metadata.Versioning" json:"versioning,omitempty"`
 	// Selects a version in place of the current one.
@@ -553,6 +569,13 @@ func (x *Command) GetRevocationVersion() uint64 {
 	return 0
 }
 
+func (x *Command) GetCallIds() [][]byte {
+	if x != nil {
+		return x.CallIds
+	}
+	return nil
+}
+
 func (x *Command) GetVersioning() Versioning {
 	if x != nil {
 		return x.Versioning
@@ -581,6 +604,114 @@ func (x *Command) GetRetainedCount() uint32 {
 	return 0
 }
 
+// CallResult is the outcome of a client's conditional call, which all of its attempts get.
+type CallResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// STATUS_INVALID_REQUEST if refusal is set.
+	Status Status `protobuf:"varint,1,opt,name=status,proto3,enum=tyto.metadata.Status" json:"status,omitempty"`
+	// After a success, what the response shows of the version, marker or part that was added, or of the marker that was removed.
+	Version *Object `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The version ID that a copy reports for its source.
+	ReportedSourceVersion string `protobuf:"bytes,3,opt,name=reported_source_version,json=reportedSourceVersion,proto3" json:"reported_source_version,omitempty"`
+	// A gateway's error. The encoding belongs to the caller.
+	Refusal []byte `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// When it was stored, on the two scales of ActivityTime.
+	StoredTime int64  `protobuf:"varint,5,opt,name=stored_time,json=storedTime,proto3" json:"stored_time,omitempty"`
+	Epoch      uint32 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// A first attempt has arrived, so another one belongs to a different call with the same ID.
+	HasFirstAttempt bool `protobuf:"varint,7,opt,name=has_first_attempt,json=hasFirstAttempt,proto3" json:"has_first_attempt,omitempty"`
+	// Two such calls had different outcomes, and a retry could belong to either.
+	IsAmbiguous   bool `protobuf:"varint,8,opt,name=is_ambiguous,json=isAmbiguous,proto3" json:"is_ambiguous,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallResult) Reset() {
+	*x = CallResult{}
+	mi := &file_internal_metadata_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallResult) ProtoMessage() {}
+
+func (x *CallResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallResult.ProtoReflect.Descriptor instead.
+func (*CallResult) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CallResult) GetStatus() Status {
+	if x != nil {
+		return x.Status
+	}
+	return Status_STATUS_OK
+}
+
+func (x *CallResult) GetVersion() *Object {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *CallResult) GetReportedSourceVersion() string {
+	if x != nil {
+		return x.ReportedSourceVersion
+	}
+	return ""
+}
+
+func (x *CallResult) GetRefusal() []byte {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+func (x *CallResult) GetStoredTime() int64 {
+	if x != nil {
+		return x.StoredTime
+	}
+	return 0
+}
+
+func (x *CallResult) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *CallResult) GetHasFirstAttempt() bool {
+	if x != nil {
+		return x.HasFirstAttempt
+	}
+	return false
+}
+
+func (x *CallResult) GetIsAmbiguous() bool {
+	if x != nil {
+		return x.IsAmbiguous
+	}
+	return false
+}
+
 // Revocations is the revocation floor of a shard.
 type Revocations struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -593,7 +724,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_internal_metadata_command_proto_msgTypes[2]
+	mi := &file_internal_metadata_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +736,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_command_proto_msgTypes[2]
+	mi := &file_internal_metadata_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +749,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_command_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Revocations) GetVersion() uint64 {
@@ -647,7 +778,7 @@ type ActivityTime struct {
 
 func (x *ActivityTime) Reset() {
 	*x = ActivityTime{}
-	mi := &file_internal_metadata_command_proto_msgTypes[3]
+	mi := &file_internal_metadata_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +790,7 @@ func (x *ActivityTime) String() string {
 func (*ActivityTime) ProtoMessage() {}
 
 func (x *ActivityTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_command_proto_msgTypes[3]
+	mi := &file_internal_metadata_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +803,7 @@ func (x *ActivityTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityTime.ProtoReflect.Descriptor instead.
 func (*ActivityTime) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_command_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ActivityTime) GetUnixMilliseconds() int64 {
@@ -703,7 +834,7 @@ type SegmentMove struct {
 
 func (x *SegmentMove) Reset() {
 	*x = SegmentMove{}
-	mi := &file_internal_metadata_command_proto_msgTypes[4]
+	mi := &file_internal_metadata_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +846,7 @@ func (x *SegmentMove) String() string {
 func (*SegmentMove) ProtoMessage() {}
 
 func (x *SegmentMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_command_proto_msgTypes[4]
+	mi := &file_internal_metadata_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +859,7 @@ func (x *SegmentMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentMove.ProtoReflect.Descriptor instead.
 func (*SegmentMove) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SegmentMove) GetOldExtentId() uint64 {
@@ -771,7 +902,7 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\x12\x1c\n" +
 	"\twatermark\x18\x04 \x01(\x04R\twatermark\x12\x1a\n" +
 	"\bcommands\x18\x05 \x03(\fR\bcommands\x12%\n" +
-	"\x0ewitness_groups\x18\x14 \x01(\fR\rwitnessGroups\"\xea\a\n" +
+	"\x0ewitness_groups\x18\x14 \x01(\fR\rwitnessGroups\"\x85\b\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x126\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x18.tyto.metadata.OperationR\toperation\x12\x10\n" +
@@ -803,7 +934,8 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x15 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
 	"time_floor\x18\x16 \x01(\x03R\ttimeFloor\x12-\n" +
-	"\x12revocation_version\x18\x18 \x01(\x04R\x11revocationVersion\x129\n" +
+	"\x12revocation_version\x18\x18 \x01(\x04R\x11revocationVersion\x12\x19\n" +
+	"\bcall_ids\x18\x1b \x03(\fR\acallIds\x129\n" +
 	"\n" +
 	"versioning\x18  \x01(\x0e2\x19.tyto.metadata.VersioningR\n" +
 	"versioning\x12\x1d\n" +
@@ -811,7 +943,18 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"version_id\x18! \x01(\fR\tversionId\x12 \n" +
 	"\fnew_write_id\x18\" \x01(\fR\n" +
 	"newWriteId\x12%\n" +
-	"\x0eretained_count\x18( \x01(\rR\rretainedCount\"H\n" +
+	"\x0eretained_count\x18( \x01(\rR\rretainedCount\"\xc4\x02\n" +
+	"\n" +
+	"CallResult\x12-\n" +
+	"\x06status\x18\x01 \x01(\x0e2\x15.tyto.metadata.StatusR\x06status\x12/\n" +
+	"\aversion\x18\x02 \x01(\v2\x15.tyto.metadata.ObjectR\aversion\x126\n" +
+	"\x17reported_source_version\x18\x03 \x01(\tR\x15reportedSourceVersion\x12\x18\n" +
+	"\arefusal\x18\x04 \x01(\fR\arefusal\x12\x1f\n" +
+	"\vstored_time\x18\x05 \x01(\x03R\n" +
+	"storedTime\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\rR\x05epoch\x12*\n" +
+	"\x11has_first_attempt\x18\a \x01(\bR\x0fhasFirstAttempt\x12!\n" +
+	"\fis_ambiguous\x18\b \x01(\bR\visAmbiguous\"H\n" +
 	"\vRevocations\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vaccess_keys\x18\x02 \x03(\tR\n" +
@@ -824,7 +967,7 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\n" +
 	"old_offset\x18\x02 \x01(\x04R\toldOffset\x12.\n" +
 	"\asegment\x18\x03 \x01(\v2\x14.tyto.extent.SegmentR\asegment\x12\x10\n" +
-	"\x03row\x18\x04 \x01(\fR\x03row*\x92\x04\n" +
+	"\x03row\x18\x04 \x01(\fR\x03row*\xd6\x04\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14OPERATION_PUT_OBJECT\x10\x01\x12\x1b\n" +
@@ -843,8 +986,10 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\x18OPERATION_SET_ATTRIBUTES\x10\r\x12$\n" +
 	" OPERATION_RAISE_REVOCATION_FLOOR\x10\x0f\x12\x1b\n" +
 	"\x17OPERATION_PUT_LONG_PART\x10\x14\x12#\n" +
-	"\x1fOPERATION_MOVE_LOCATED_SEGMENTS\x10\x15\x12\x1c\n" +
-	"\x18OPERATION_EXPIRE_VERSION\x10(*\xfd\x03\n" +
+	"\x1fOPERATION_MOVE_LOCATED_SEGMENTS\x10\x15\x12\x1f\n" +
+	"\x1bOPERATION_STORE_CALL_RESULT\x10\x18\x12!\n" +
+	"\x1dOPERATION_EXPIRE_CALL_RESULTS\x10\x19\x12\x1c\n" +
+	"\x18OPERATION_EXPIRE_VERSION\x10(*\xb9\x04\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x16\n" +
 	"\x12STATUS_WRONG_SHARD\x10\x01\x12\x1a\n" +
@@ -865,7 +1010,9 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\x11STATUS_NOT_LEADER\x10\x0f\x12\x1a\n" +
 	"\x16STATUS_OUTCOME_UNKNOWN\x10\x10\x12\x1a\n" +
 	"\x16STATUS_INVALID_REQUEST\x10\x11\x12!\n" +
-	"\x1dSTATUS_BELOW_REVOCATION_FLOOR\x10\x13B.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
+	"\x1dSTATUS_BELOW_REVOCATION_FLOOR\x10\x13\x12\x17\n" +
+	"\x13STATUS_CALL_DECIDED\x10\x18\x12!\n" +
+	"\x1dSTATUS_VERSIONING_NOT_ENABLED\x10\x19B.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_command_proto_rawDescOnce sync.Once
@@ -880,33 +1027,37 @@ func file_internal_metadata_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_metadata_command_proto_goTypes = []any{
 	(Operation)(0),         // 0: tyto.metadata.Operation
 	(Status)(0),            // 1: tyto.metadata.Status
 	(*CommandBatch)(nil),   // 2: tyto.metadata.CommandBatch
 	(*Command)(nil),        // 3: tyto.metadata.Command
-	(*Revocations)(nil),    // 4: tyto.metadata.Revocations
-	(*ActivityTime)(nil),   // 5: tyto.metadata.ActivityTime
-	(*SegmentMove)(nil),    // 6: tyto.metadata.SegmentMove
-	(*Conditions)(nil),     // 7: tyto.metadata.Conditions
-	(*Part)(nil),           // 8: tyto.metadata.Part
-	(Versioning)(0),        // 9: tyto.metadata.Versioning
-	(*extent.Segment)(nil), // 10: tyto.extent.Segment
+	(*CallResult)(nil),     // 4: tyto.metadata.CallResult
+	(*Revocations)(nil),    // 5: tyto.metadata.Revocations
+	(*ActivityTime)(nil),   // 6: tyto.metadata.ActivityTime
+	(*SegmentMove)(nil),    // 7: tyto.metadata.SegmentMove
+	(*Conditions)(nil),     // 8: tyto.metadata.Conditions
+	(*Part)(nil),           // 9: tyto.metadata.Part
+	(Versioning)(0),        // 10: tyto.metadata.Versioning
+	(*Object)(nil),         // 11: tyto.metadata.Object
+	(*extent.Segment)(nil), // 12: tyto.extent.Segment
 }
 var file_internal_metadata_command_proto_depIdxs = []int32{
 	0,  // 0: tyto.metadata.Command.operation:type_name -> tyto.metadata.Operation
-	7,  // 1: tyto.metadata.Command.conditions:type_name -> tyto.metadata.Conditions
-	8,  // 2: tyto.metadata.Command.parts:type_name -> tyto.metadata.Part
-	6,  // 3: tyto.metadata.Command.moves:type_name -> tyto.metadata.SegmentMove
-	5,  // 4: tyto.metadata.Command.idle_since:type_name -> tyto.metadata.ActivityTime
-	9,  // 5: tyto.metadata.Command.versioning:type_name -> tyto.metadata.Versioning
-	10, // 6: tyto.metadata.SegmentMove.segment:type_name -> tyto.extent.Segment
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	8,  // 1: tyto.metadata.Command.conditions:type_name -> tyto.metadata.Conditions
+	9,  // 2: tyto.metadata.Command.parts:type_name -> tyto.metadata.Part
+	7,  // 3: tyto.metadata.Command.moves:type_name -> tyto.metadata.SegmentMove
+	6,  // 4: tyto.metadata.Command.idle_since:type_name -> tyto.metadata.ActivityTime
+	10, // 5: tyto.metadata.Command.versioning:type_name -> tyto.metadata.Versioning
+	1,  // 6: tyto.metadata.CallResult.status:type_name -> tyto.metadata.Status
+	11, // 7: tyto.metadata.CallResult.version:type_name -> tyto.metadata.Object
+	12, // 8: tyto.metadata.SegmentMove.segment:type_name -> tyto.extent.Segment
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_command_proto_init() }
@@ -922,7 +1073,7 @@ func file_internal_metadata_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_command_proto_rawDesc), len(file_internal_metadata_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,7 +7,7 @@ import (
 	"github.com/tyto-store/tyto/internal/failpoint"
 )
 
-// IsEmpty reports whether the conditions hold for every version.
+// IsEmpty reports whether Evaluate succeeds for every version.
 func (c *Conditions) IsEmpty() bool {
 	return len(c.GetIfMatch()) == 0 && len(c.GetIfNoneMatch()) == 0 && len(c.GetWriteId()) == 0
 }
@@ -34,3 +34,16 @@ func (c *Conditions) Evaluate(current *Object) Status {
 
 // Check returns the error that a write with these conditions gets while current is the key's object.
 func (c *Conditions) Check(current *Object) error { return c.Evaluate(current).ToError() }
+
+// GetRecordedID returns the Object.request_id of a version that is stored under these conditions.
+func (c *Conditions) GetRecordedID() []byte {
+	if c.GetStoresResult() {
+		return c.CallId
+	}
+	return c.GetRequestId()
+}
+
+// HasFingerprint reports whether the conditions need topology.FeatureVersionConditions.
+func (c *Conditions) HasFingerprint() bool {
+	return c.GetSourceFingerprint() != "" || c.GetNewestFingerprint() != ""
+}

@@ -26,6 +26,9 @@ var (
 	// ErrExtentFenced means that the bytes are in an extent that compaction may delete (I12). The
 	// caller must write them again.
 	ErrExtentFenced = errors.New("extent is fenced")
+	// ErrCallDecided means that another attempt of the client's call has its result.
+	ErrCallDecided          = errors.New("call already has a result")
+	ErrVersioningNotEnabled = errors.New("bucket's versioning is not enabled")
 	// ErrUpgradePending means that a node of the cluster runs a release without the feature.
 	ErrUpgradePending        = errors.New("not every node is upgraded")
 	ErrConfigurationTooLarge = errors.New("bucket configuration is too large")
@@ -68,6 +71,8 @@ var statusErrors = map[Status]error{
 	Status_STATUS_INVALID_REQUEST:     errInvalidRequest,
 
 	Status_STATUS_BELOW_REVOCATION_FLOOR: ErrBelowRevocationFloor,
+	Status_STATUS_CALL_DECIDED:           ErrCallDecided,
+	Status_STATUS_VERSIONING_NOT_ENABLED: ErrVersioningNotEnabled,
 }
 
 // ToError returns the error of a final status, or nil for STATUS_OK.

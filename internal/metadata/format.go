@@ -25,8 +25,9 @@ const (
 	VersionTable
 	// ContentTable holds the parts of those versions, and the index of their IDs.
 	ContentTable
+	// CallTable holds the results of recent conditional calls.
+	CallTable
 	// UsedTableCount follows the last table. One whose rows can hold segments needs a row in state/reference_tables.go.
-	// journal/decisions/reserved-tables-and-fields.md assigns the free ones.
 	UsedTableCount
 )
 

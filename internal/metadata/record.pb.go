@@ -49,7 +49,7 @@ type Object struct {
 	ExternalPartCount uint32 `protobuf:"varint,12,opt,name=external_part_count,json=externalPartCount,proto3" json:"external_part_count,omitempty"`
 	// An earlier version of the key may have had a modified_time in the same second. The shard sets it.
 	IsDateShared bool `protobuf:"varint,13,opt,name=is_date_shared,json=isDateShared,proto3" json:"is_date_shared,omitempty"`
-	// The Conditions.request_id of the command that stored this version, if any.
+	// The Conditions.GetRecordedID of the command that stored this version, if any.
 	RequestId []byte `protobuf:"bytes,14,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Increases with each version of the key. It is 0 if the bucket had no versioning. The shard sets this and the following fields.
 	VersionSequence uint64 `protobuf:"varint,15,opt,name=version_sequence,json=versionSequence,proto3" json:"version_sequence,omitempty"`
@@ -627,8 +627,7 @@ func (x *Bucket) GetConfiguration() []byte {
 type ETag struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Matches every existing object.
-	Any bool `protobuf:"varint,1,opt,name=any,proto3" json:"any,omitempty"`
-	// A value that is not 16 bytes long matches nothing.
+	Any           bool   `protobuf:"varint,1,opt,name=any,proto3" json:"any,omitempty"`
 	Md5           []byte `protobuf:"bytes,2,opt,name=md5,proto3" json:"md5,omitempty"`
 	PartCount     uint32 `protobuf:"varint,3,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -695,13 +694,26 @@ type Conditions struct {
 	// fields, so they need protocol version 3.
 	WriteId  []byte `protobuf:"bytes,3,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	Revision uint32 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
-	// Identifies a client's request across gateways. The shard keeps the result of a command that has one and
-	// succeeds. It needs topology.FeatureRequestIDs.
+	// The ID that protocol version 4 gives a client's call. Without stores_result, the shard keeps the latest successes
+	// under it. It needs topology.FeatureRequestIDs.
 	RequestId []byte `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// If the shard has a result for request_id, the command succeeds without an effect.
-	IsRetry       bool `protobuf:"varint,6,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The client has sent an earlier attempt of the call.
+	IsRetry bool `protobuf:"varint,6,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
+	// The same in all attempts of a client's call, on any gateway. It needs request_id. Protocol version 4 omits and ignores it.
+	CallId []byte `protobuf:"bytes,7,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// The shard stores a CallResult under call_id. It needs topology.FeatureCallResults.
+	StoresResult bool `protobuf:"varint,8,opt,name=stores_result,json=storesResult,proto3" json:"stores_result,omitempty"`
+	// These two are copied to that CallResult.
+	Epoch                 uint32 `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ReportedSourceVersion string `protobuf:"bytes,10,opt,name=reported_source_version,json=reportedSourceVersion,proto3" json:"reported_source_version,omitempty"`
+	// If source_fingerprint is set, the key must have a version with source_version_id and that Object.ComputeFingerprint.
+	// These two fields and the next need topology.FeatureVersionConditions.
+	SourceVersionId   []byte `protobuf:"bytes,11,opt,name=source_version_id,json=sourceVersionId,proto3" json:"source_version_id,omitempty"`
+	SourceFingerprint string `protobuf:"bytes,12,opt,name=source_fingerprint,json=sourceFingerprint,proto3" json:"source_fingerprint,omitempty"`
+	// If set, the bucket's versioning must be enabled, and the key's newest version or marker must have this fingerprint.
+	NewestFingerprint string `protobuf:"bytes,13,opt,name=newest_fingerprint,json=newestFingerprint,proto3" json:"newest_fingerprint,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Conditions) Reset() {
@@ -774,6 +786,55 @@ func (x *Conditions) GetIsRetry() bool {
 		return x.IsRetry
 	}
 	return false
+}
+
+func (x *Conditions) GetCallId() []byte {
+	if x != nil {
+		return x.CallId
+	}
+	return nil
+}
+
+func (x *Conditions) GetStoresResult() bool {
+	if x != nil {
+		return x.StoresResult
+	}
+	return false
+}
+
+func (x *Conditions) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Conditions) GetReportedSourceVersion() string {
+	if x != nil {
+		return x.ReportedSourceVersion
+	}
+	return ""
+}
+
+func (x *Conditions) GetSourceVersionId() []byte {
+	if x != nil {
+		return x.SourceVersionId
+	}
+	return nil
+}
+
+func (x *Conditions) GetSourceFingerprint() string {
+	if x != nil {
+		return x.SourceFingerprint
+	}
+	return ""
+}
+
+func (x *Conditions) GetNewestFingerprint() string {
+	if x != nil {
+		return x.NewestFingerprint
+	}
+	return ""
 }
 
 var File_internal_metadata_record_proto protoreflect.FileDescriptor
@@ -851,7 +912,7 @@ const file_internal_metadata_record_proto_rawDesc = "" +
 	"\x03any\x18\x01 \x01(\bR\x03any\x12\x10\n" +
 	"\x03md5\x18\x02 \x01(\fR\x03md5\x12\x1d\n" +
 	"\n" +
-	"part_count\x18\x03 \x01(\rR\tpartCount\"\xe6\x01\n" +
+	"part_count\x18\x03 \x01(\rR\tpartCount\"\xfc\x03\n" +
 	"\n" +
 	"Conditions\x12.\n" +
 	"\bif_match\x18\x01 \x03(\v2\x13.tyto.metadata.ETagR\aifMatch\x127\n" +
@@ -860,7 +921,15 @@ const file_internal_metadata_record_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\rR\brevision\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\fR\trequestId\x12\x19\n" +
-	"\bis_retry\x18\x06 \x01(\bR\aisRetryB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
+	"\bis_retry\x18\x06 \x01(\bR\aisRetry\x12\x17\n" +
+	"\acall_id\x18\a \x01(\fR\x06callId\x12#\n" +
+	"\rstores_result\x18\b \x01(\bR\fstoresResult\x12\x14\n" +
+	"\x05epoch\x18\t \x01(\rR\x05epoch\x126\n" +
+	"\x17reported_source_version\x18\n" +
+	" \x01(\tR\x15reportedSourceVersion\x12*\n" +
+	"\x11source_version_id\x18\v \x01(\fR\x0fsourceVersionId\x12-\n" +
+	"\x12source_fingerprint\x18\f \x01(\tR\x11sourceFingerprint\x12-\n" +
+	"\x12newest_fingerprint\x18\r \x01(\tR\x11newestFingerprintB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_record_proto_rawDescOnce sync.Once

@@ -62,7 +62,8 @@ const (
 	Query_QUERY_REFERENCED_EXTENTS Query = 13
 	// Checks that the shard is closed for bucket_generation. Uses end_key, and returns resume_key. It needs protocol version 4.
 	Query_QUERY_BUCKET_IS_CLOSED Query = 14
-	// Uses request_id. Returns completed, if the shard has a result. It needs topology.FeatureRequestIDs.
+	// Uses request_id and call_id. Returns call_result, or else completed if the shard knows of a success without one.
+	// It needs topology.FeatureRequestIDs.
 	Query_QUERY_REQUEST_RESULT Query = 16
 	// Returns value: the Object with version_id or, without one, the newest, which can be a delete marker. This query and
 	// the next need topology.FeatureVersioning.
@@ -403,6 +404,7 @@ type ReadRequest struct {
 	// A follower may answer. Only for QUERY_OBJECT_PAGE.
 	AllowsFollower bool     `protobuf:"varint,21,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`
 	RequestId      []byte   `protobuf:"bytes,25,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	CallId         []byte   `protobuf:"bytes,26,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	VersionId      []byte   `protobuf:"bytes,32,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	ContentId      []byte   `protobuf:"bytes,33,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
 	MasterKeyIds   []uint64 `protobuf:"fixed64,48,rep,packed,name=master_key_ids,json=masterKeyIds,proto3" json:"master_key_ids,omitempty"`
@@ -587,6 +589,13 @@ func (x *ReadRequest) GetRequestId() []byte {
 	return nil
 }
 
+func (x *ReadRequest) GetCallId() []byte {
+	if x != nil {
+		return x.CallId
+	}
+	return nil
+}
+
 func (x *ReadRequest) GetVersionId() []byte {
 	if x != nil {
 		return x.VersionId
@@ -706,6 +715,7 @@ type ReadResponse struct {
 	// By index in is_live, the RowLocator of the row that references the frame or its relocation, unless that is the object's.
 	RowLocators   map[uint32][]byte `protobuf:"bytes,20,rep,name=row_locators,json=rowLocators,proto3" json:"row_locators,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Proof         *LeaseProof       `protobuf:"bytes,15,opt,name=proof,proto3" json:"proof,omitempty"`
+	CallResult    *CallResult       `protobuf:"bytes,26,opt,name=call_result,json=callResult,proto3" json:"call_result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -852,6 +862,13 @@ func (x *ReadResponse) GetProof() *LeaseProof {
 	return nil
 }
 
+func (x *ReadResponse) GetCallResult() *CallResult {
+	if x != nil {
+		return x.CallResult
+	}
+	return nil
+}
+
 type KeyValue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -924,7 +941,7 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x12invited_write_rate\x18\x1e \x01(\rR\x10invitedWriteRate\"D\n" +
 	"\rShardRebuilds\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12!\n" +
-	"\fhistory_hash\x18\x02 \x01(\x06R\vhistoryHash\"\x9d\x06\n" +
+	"\fhistory_hash\x18\x02 \x01(\x06R\vhistoryHash\"\xb6\x06\n" +
 	"\vReadRequest\x12*\n" +
 	"\x05query\x18\x01 \x01(\x0e2\x14.tyto.metadata.QueryR\x05query\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12+\n" +
@@ -951,7 +968,8 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\fneeds_quorum\x18\x14 \x01(\bR\vneedsQuorum\x12'\n" +
 	"\x0fallows_follower\x18\x15 \x01(\bR\x0eallowsFollower\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x19 \x01(\fR\trequestId\x12\x1d\n" +
+	"request_id\x18\x19 \x01(\fR\trequestId\x12\x17\n" +
+	"\acall_id\x18\x1a \x01(\fR\x06callId\x12\x1d\n" +
 	"\n" +
 	"version_id\x18  \x01(\fR\tversionId\x12\x1d\n" +
 	"\n" +
@@ -962,7 +980,7 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x19\n" +
 	"\bwrite_id\x18\x03 \x01(\fR\awriteId\x12\x14\n" +
-	"\x05start\x18\x04 \x01(\x04R\x05start\"\xe6\x06\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\"\xa2\a\n" +
 	"\fReadResponse\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.tyto.metadata.StatusR\x06status\x12/\n" +
 	"\x04hint\x18\x02 \x01(\v2\x1b.tyto.metadata.routing.HintR\x04hint\x12\x14\n" +
@@ -984,7 +1002,9 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"extent_ids\x18\r \x03(\x06R\textentIds\x12N\n" +
 	"\vrelocations\x18\x0e \x03(\v2,.tyto.metadata.ReadResponse.RelocationsEntryR\vrelocations\x12O\n" +
 	"\frow_locators\x18\x14 \x03(\v2,.tyto.metadata.ReadResponse.RowLocatorsEntryR\vrowLocators\x12/\n" +
-	"\x05proof\x18\x0f \x01(\v2\x19.tyto.metadata.LeaseProofR\x05proof\x1aT\n" +
+	"\x05proof\x18\x0f \x01(\v2\x19.tyto.metadata.LeaseProofR\x05proof\x12:\n" +
+	"\vcall_result\x18\x1a \x01(\v2\x19.tyto.metadata.CallResultR\n" +
+	"callResult\x1aT\n" +
 	"\x10RelocationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.tyto.extent.SegmentR\x05value:\x028\x01\x1a>\n" +
@@ -1049,7 +1069,8 @@ var file_internal_metadata_service_proto_goTypes = []any{
 	(*Part)(nil),           // 13: tyto.metadata.Part
 	(*Object)(nil),         // 14: tyto.metadata.Object
 	(*LeaseProof)(nil),     // 15: tyto.metadata.LeaseProof
-	(*extent.Segment)(nil), // 16: tyto.extent.Segment
+	(*CallResult)(nil),     // 16: tyto.metadata.CallResult
+	(*extent.Segment)(nil), // 17: tyto.extent.Segment
 }
 var file_internal_metadata_service_proto_depIdxs = []int32{
 	10, // 0: tyto.metadata.CommitResponse.statuses:type_name -> tyto.metadata.Status
@@ -1066,12 +1087,13 @@ var file_internal_metadata_service_proto_depIdxs = []int32{
 	8,  // 11: tyto.metadata.ReadResponse.relocations:type_name -> tyto.metadata.ReadResponse.RelocationsEntry
 	9,  // 12: tyto.metadata.ReadResponse.row_locators:type_name -> tyto.metadata.ReadResponse.RowLocatorsEntry
 	15, // 13: tyto.metadata.ReadResponse.proof:type_name -> tyto.metadata.LeaseProof
-	16, // 14: tyto.metadata.ReadResponse.RelocationsEntry.value:type_name -> tyto.extent.Segment
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 14: tyto.metadata.ReadResponse.call_result:type_name -> tyto.metadata.CallResult
+	17, // 15: tyto.metadata.ReadResponse.RelocationsEntry.value:type_name -> tyto.extent.Segment
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_service_proto_init() }

@@ -1,6 +1,10 @@
 package metadata
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 )
@@ -26,6 +30,20 @@ func (o *Object) GetVersionID() []byte {
 		return o.WriteId
 	}
 	return NullVersionID
+}
+
+// FingerprintLength is the number of hexadecimal digits in the result of ComputeFingerprint.
+const FingerprintLength = 32
+
+// ComputeFingerprint identifies a version or a marker together with its headers and tags. Unlike the revision, it stays
+// when the bytes move or the version becomes noncurrent. Replicas must agree on it, so changing it needs a new protocol version.
+func (o *Object) ComputeFingerprint() string {
+	var encoded []byte
+	for _, field := range [...][]byte{o.WriteId, o.Headers, o.Tags} {
+		encoded = append(binary.AppendUvarint(encoded, uint64(len(field))), field...)
+	}
+	digest := sha256.Sum256(encoded)
+	return hex.EncodeToString(digest[:FingerprintLength/2])
 }
 
 // IsLatest reports whether o was the newest version of its key when it was read.

@@ -18,20 +18,22 @@ func (s *Service) CompleteUpload(ctx context.Context, input CompleteUploadInput)
 	if err != nil {
 		return WriteOutput{}, err
 	}
-	conditions := input.Conditions.toRecordConditions()
-	if conditions != nil {
+	call := &conditionalCall{bucket: input.Bucket, key: input.Key, conditions: input.Conditions.toRecordConditions()}
+	if call.conditions != nil {
 		etag, err := computeMultipartETag(input.Parts)
 		if err == nil {
-			conditions = s.addRequestID(conditions, input.Attempt, "complete", input.Bucket, input.Key, string(id), etag.String())
+			call.conditions = s.addCallID(call.conditions, input.Attempt, "complete", input.Bucket, input.Key, string(id), etag.String())
 		}
 	}
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
-	output, err := s.commitCompletion(ctx, &input, id, conditions)
-	return s.resolveRetry(ctx, input.Bucket, input.Key, conditions, output, err)
+	output, err := s.commitCompletion(ctx, &input, id, call)
+	return s.finishCall(ctx, call, output, err)
 }
 
-func (s *Service) commitCompletion(ctx context.Context, input *CompleteUploadInput, id uploadID, conditions *metadata.Conditions) (WriteOutput, error) {
+func (s *Service) commitCompletion(
+	ctx context.Context, input *CompleteUploadInput, id uploadID, call *conditionalCall,
+) (WriteOutput, error) {
 	for {
 		page, err := s.metadata.ListParts(ctx, input.Bucket, input.Key, id, 0, MaxPartCount)
 		if err != nil {
@@ -47,14 +49,15 @@ func (s *Service) commitCompletion(ctx context.Context, input *CompleteUploadInp
 			}
 		}
 		if page.Completed != nil {
-			return s.verifyRepeatedCompletion(ctx, input, page.Completed, etag)
+			return s.repeatCompletion(ctx, input, call, page.Completed, etag)
 		}
 		record, parts, err := assembleObject(input, page, etag)
 		if err != nil {
 			return WriteOutput{}, err
 		}
-		record.ModifiedTime, record.RequestId = s.getTimestamp(), conditions.GetRequestId()
-		receipt, err := s.metadata.CompleteUpload(ctx, input.Bucket, input.Key, id, record, parts, conditions)
+		record.ModifiedTime, record.RequestId = s.getTimestamp(), call.conditions.GetRecordedID()
+		receipt, err := s.metadata.CompleteUpload(ctx, input.Bucket, input.Key, id, record, parts, call.conditions)
+		call.isDecided = isConditionFailure(err)
 		if err == nil {
 			output := toWriteOutput(record)
 			output.VersionID, output.Expiration = FormatVersionID(receipt.VersionID), s.findExpiration(ctx, input.Bucket, input.Key, record)
@@ -69,6 +72,21 @@ func (s *Service) commitCompletion(ctx context.Context, input *CompleteUploadInp
 			return WriteOutput{}, translateError(err)
 		}
 	}
+}
+
+// repeatCompletion succeeds without an effect. It stores that result, since completed may be replaced before the next attempt.
+func (s *Service) repeatCompletion(
+	ctx context.Context, input *CompleteUploadInput, call *conditionalCall, completed *metadata.Object, etag ETag,
+) (WriteOutput, error) {
+	output, err := s.verifyRepeatedCompletion(ctx, input, completed, etag)
+	if err == nil && call.conditions.GetStoresResult() {
+		err = s.metadata.StoreCallResult(ctx, input.Bucket, input.Key, call.conditions, &metadata.CallResult{Version: completed})
+	}
+	if err != nil {
+		return WriteOutput{}, translateError(err)
+	}
+	call.isDecided, output.Expiration = true, s.findExpiration(ctx, input.Bucket, input.Key, completed)
+	return output, nil
 }
 
 // verifyRepeatedCompletion checks input against the object that the first completion created. It skips the

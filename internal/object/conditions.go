@@ -1,11 +1,22 @@
 package object
 
 import (
+	"cmp"
+	"math"
 	"strings"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// The headers with which tyto restore makes a write depend on the versions that it has listed.
+const (
+	NewestFingerprintHeader = "x-amz-tyto-if-newest-fingerprint"
+	SourceFingerprintHeader = "x-amz-tyto-copy-source-if-fingerprint"
+	// FingerprintLength is the length of their values.
+	FingerprintLength = metadata.FingerprintLength
 )
 
 // findFailedCondition returns the header of the first condition that fails and the error of a read, or
@@ -91,8 +102,37 @@ func toRecordETags(list string) []*metadata.ETag {
 		}
 	}
 	if len(etags) == 0 {
-		// An empty list would be no condition; an ETag without an MD5 matches nothing.
-		return []*metadata.ETag{{}}
+		// An empty list would be no condition; no version or delete marker has this part count.
+		return []*metadata.ETag{{PartCount: math.MaxUint32}}
 	}
 	return etags
+}
+
+// addNewestFingerprint returns conditions, which may be nil, with the condition on the key's newest version, unless fingerprint is empty.
+func (s *Service) addNewestFingerprint(conditions *metadata.Conditions, fingerprint string) (*metadata.Conditions, error) {
+	if fingerprint == "" {
+		return conditions, nil
+	}
+	conditions = cloneConditions(conditions)
+	conditions.NewestFingerprint = fingerprint
+	return conditions, s.checkVersionConditionSupport()
+}
+
+func (s *Service) checkVersionConditionSupport() error {
+	if !s.metadata.GetClusterMap().Supports(topology.FeatureVersionConditions) {
+		return ErrUnavailable.withMessage("This request depends on a version, which shards can check once every node is upgraded.")
+	}
+	return nil
+}
+
+// cloneConditions accepts nil, and never returns it.
+func cloneConditions(conditions *metadata.Conditions) *metadata.Conditions {
+	return cmp.Or(conditions.CloneVT(), &metadata.Conditions{})
+}
+
+func (c *CopySource) checkFingerprint(record *metadata.Object) error {
+	if c.Fingerprint != "" && c.Fingerprint != record.ComputeFingerprint() {
+		return ErrPreconditionFailed.WithField("Condition", SourceFingerprintHeader)
+	}
+	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/lifecycle"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
@@ -22,14 +23,18 @@ func (s *Service) CopyObject(ctx context.Context, input CopyInput) (output Write
 	if err := s.validateNewObject(input.Key, input.Headers, input.Tags); err != nil {
 		return WriteOutput{}, err
 	}
-	if id := s.metadata.GetClusterMap().MasterKeyId; input.isSelfCopy() && input.Encryption.UsesMasterKey && id != 0 {
+	reencrypts := input.isSelfCopy() && input.Encryption.UsesMasterKey && !input.restoresVersion(EncryptionMasterKey)
+	if id := s.metadata.GetClusterMap().MasterKeyId; reencrypts && id != 0 {
 		if err := s.checkReencryption(id); err != nil {
 			return WriteOutput{}, err
 		}
 	}
 	openContext, cancel := s.deadlines.limit(ctx)
 	defer cancel()
-	conditions := s.getCopyConditions(&input)
+	conditions, err := s.getCopyConditions(&input)
+	if err != nil {
+		return WriteOutput{}, err
+	}
 	switch {
 	case !input.isSelfCopy():
 		output, err = s.copyVersion(ctx, openContext, &input, conditions)
@@ -40,13 +45,17 @@ func (s *Service) CopyObject(ctx context.Context, input CopyInput) (output Write
 	default:
 		output, err = s.rewriteObject(ctx, openContext, &input, conditions)
 	}
-	return s.resolveRetry(ctx, input.Bucket, input.Key, conditions, output, err)
+	return s.finishCall(ctx, &conditionalCall{bucket: input.Bucket, key: input.Key, conditions: conditions}, output, err)
 }
 
-// getCopyConditions also gives a request ID to a copy onto itself with conditions on the source, which it can invalidate.
-func (s *Service) getCopyConditions(input *CopyInput) *metadata.Conditions {
-	conditions, source := input.Conditions.toRecordConditions(), &input.Source
-	if conditions == nil && input.isSelfCopy() && source.Conditions != (Conditions{}) {
+// getCopyConditions also gives a call ID to a copy whose only conditions are on its source.
+func (s *Service) getCopyConditions(input *CopyInput) (*metadata.Conditions, error) {
+	conditions, err := s.addNewestFingerprint(input.Conditions.toRecordConditions(), input.NewestFingerprint)
+	if err != nil {
+		return nil, err
+	}
+	source := &input.Source
+	if conditions == nil && (source.Conditions != (Conditions{}) || source.Fingerprint != "") {
 		conditions = &metadata.Conditions{}
 	}
 	options := fmt.Sprint(input.ReplaceHeaders, input.ReplaceTags, input.ChecksumAlgorithm,
@@ -54,8 +63,8 @@ func (s *Service) getCopyConditions(input *CopyInput) *metadata.Conditions {
 	if mode := input.Encryption.getMode(); mode != EncryptionNone {
 		options += fmt.Sprint(" ", mode)
 	}
-	return s.addRequestID(conditions, input.Attempt, "copy", input.Bucket, input.Key, source.Bucket, source.Key, source.VersionID,
-		source.Conditions.IfMatch, source.Conditions.IfNoneMatch, string(input.Headers), string(input.Tags), options)
+	return s.addCallID(conditions, input.Attempt, "copy", input.Bucket, input.Key, source.Bucket, source.Key, source.VersionID,
+		source.Conditions.IfMatch, source.Conditions.IfNoneMatch, string(input.Headers), string(input.Tags), options+source.Fingerprint), nil
 }
 
 func (c *CopyInput) isSelfCopy() bool { return c.Source.Bucket == c.Bucket && c.Source.Key == c.Key }
@@ -86,10 +95,14 @@ func (s *Service) copyVersion(ctx, openContext context.Context, input *CopyInput
 	if err != nil {
 		return WriteOutput{}, err
 	}
-	target := &destination{bucket: input.Bucket, key: input.Key, conditions: conditions, onTransferStart: input.Source.OnTransferStart}
-	if input.isSelfCopy() && !source.IsNoncurrent {
-		target.conditions = cmp.Or(conditions.CloneVT(), &metadata.Conditions{})
-		target.conditions.WriteId, target.conditions.Revision = source.record.WriteId, source.record.Revision
+	target := &destination{
+		conditionalCall: conditionalCall{bucket: input.Bucket, key: input.Key}, onTransferStart: input.Source.OnTransferStart,
+	}
+	if target.conditions, err = s.addSourceConditions(conditions, input, &source); err != nil {
+		if source.Body != nil {
+			source.Body.Close()
+		}
+		return WriteOutput{}, err
 	}
 	target.openContext, target.readsStoredTime = openContext, true
 	if target.encryption = input.Encryption; input.isSelfCopy() && source.Encryption == EncryptionMasterKey && input.Encryption.CustomerKey == nil {
@@ -97,6 +110,24 @@ func (s *Service) copyVersion(ctx, openContext context.Context, input *CopyInput
 	}
 	target.headers, target.tags = input.selectAttributes(&source.Info)
 	return s.copyBytes(ctx, &source, cmp.Or(input.ChecksumAlgorithm, source.Checksum.Algorithm), target)
+}
+
+// addSourceConditions makes the shard refuse a copy onto the source's own key if the source has changed or was removed.
+func (s *Service) addSourceConditions(conditions *metadata.Conditions, input *CopyInput, source *GetOutput) (*metadata.Conditions, error) {
+	if conditions == nil && !input.isSelfCopy() {
+		return nil, nil
+	}
+	conditions = cloneConditions(conditions)
+	conditions.ReportedSourceVersion = source.VersionID
+	switch record := source.record; {
+	case !input.isSelfCopy():
+	case source.IsNoncurrent:
+		conditions.SourceVersionId, conditions.SourceFingerprint = record.GetVersionID(), record.ComputeFingerprint()
+		return conditions, s.checkVersionConditionSupport()
+	default:
+		conditions.WriteId, conditions.Revision = record.WriteId, record.Revision
+	}
+	return conditions, nil
 }
 
 func (c *CopyInput) selectAttributes(source *Info) (headers, tags Pairs) {
@@ -121,6 +152,11 @@ func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput, condi
 		return output, err
 	}
 	err = s.readVersion(ctx, input.Bucket, input.Key, input.Source.VersionID, coherence.Range{}, func(ctx context.Context, record *metadata.Object) error {
+		// The shard refuses the commit if this is no longer the configuration, so it precedes every decision.
+		bucket, err := s.metadata.ResolveBucket(ctx, input.Bucket)
+		if err = cmp.Or(err, input.Source.checkFingerprint(record)); err != nil {
+			return err
+		}
 		if canShare, err := s.canShareBytes(ctx, input, record); !canShare {
 			return cmp.Or(err, error(errOtherEncryption))
 		}
@@ -128,9 +164,15 @@ func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput, condi
 		if err := input.Source.Conditions.checkCopySource(&source); err != nil {
 			return err
 		}
-		update := &metadata.Object{WriteId: record.WriteId, Revision: record.Revision, ModifiedTime: s.getTimestamp(), RequestId: conditions.GetRequestId()}
+		update := &metadata.Object{
+			WriteId: record.WriteId, Revision: record.Revision, ModifiedTime: s.getTimestamp(), RequestId: conditions.GetRecordedID(),
+		}
 		update.Headers, update.Tags = input.selectAttributes(&source)
-		receipt, err := s.metadata.SetAttributes(ctx, input.Bucket, input.Key, versionID, update, conditions)
+		sourceVersionID := cmp.Or(input.Source.VersionID, source.VersionID)
+		if conditions != nil {
+			conditions.ReportedSourceVersion = sourceVersionID
+		}
+		receipt, err := s.metadata.SetAttributes(ctx, bucket, input.Key, versionID, update, conditions)
 		if err != nil {
 			return err
 		}
@@ -139,7 +181,7 @@ func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput, condi
 		}
 		output, update.Size = toWriteOutput(record), record.Size
 		output.Expiration = s.findExpiration(ctx, input.Bucket, input.Key, update)
-		output.VersionID, output.SourceVersionID = FormatVersionID(receipt.VersionID), cmp.Or(input.Source.VersionID, source.VersionID)
+		output.VersionID, output.SourceVersionID = FormatVersionID(receipt.VersionID), sourceVersionID
 		output.ModificationTime = s.resolveStoredTime(ctx, input.Bucket, input.Key, update, receipt.StoredTime)
 		return nil
 	})
@@ -176,6 +218,24 @@ func (s *Service) resolveStoredTime(ctx context.Context, bucket, key string, com
 
 // UploadPartCopy uploads a part whose bytes are a range of an object.
 func (s *Service) UploadPartCopy(ctx context.Context, input CopyPartInput) (WriteOutput, error) {
+	call := &conditionalCall{bucket: input.Bucket, key: input.Key}
+	if source := &input.Source; source.Conditions != (Conditions{}) {
+		options := fmt.Sprint(input.PartNumber, input.Range,
+			source.Conditions.IfModifiedSince.Unix(), source.Conditions.IfUnmodifiedSince.Unix())
+		conditions := s.addCallID(&metadata.Conditions{}, input.Attempt, "copy part", input.Bucket, input.Key, input.UploadID,
+			source.Bucket, source.Key, source.VersionID, source.Conditions.IfMatch, source.Conditions.IfNoneMatch, options)
+		if conditions.StoresResult { // Protocol version 4 has no result for a part.
+			call.conditions = conditions
+		}
+	}
+	output, err := s.copyPart(ctx, &input, call.conditions)
+	output, err = s.finishCall(ctx, call, output, err)
+	output.Expiration = lifecycle.Deadline{} // A part has none.
+	return output, err
+}
+
+// copyPart takes nil, or conditions that only identify the call.
+func (s *Service) copyPart(ctx context.Context, input *CopyPartInput, conditions *metadata.Conditions) (WriteOutput, error) {
 	openContext, cancel := s.deadlines.limit(ctx)
 	defer cancel()
 	target, err := s.openPartDestination(openContext, input.UploadName, input.PartNumber, input.Encryption)
@@ -191,7 +251,10 @@ func (s *Service) UploadPartCopy(ctx context.Context, input CopyPartInput) (Writ
 	if err != nil {
 		return WriteOutput{}, err
 	}
-	target.openContext, target.onTransferStart = openContext, input.Source.OnTransferStart
+	if conditions != nil {
+		conditions.ReportedSourceVersion = source.VersionID
+	}
+	target.conditions, target.openContext, target.onTransferStart = conditions, openContext, input.Source.OnTransferStart
 	return s.copyBytes(ctx, &source, ChecksumNone, target)
 }
 
@@ -209,6 +272,8 @@ func (s *Service) openCopySource(ctx, openContext context.Context, source CopySo
 			WithField("ActualObjectSize", output.Size)
 	case output.Length > MaxPayloadSize:
 		err = ErrInvalidRequest.withMessage("One request can copy at most 5 GiB; use UploadPartCopy with ranges.")
+	default:
+		err = source.checkFingerprint(output.record)
 	}
 	if err != nil && output.Body != nil {
 		output.Body.Close()

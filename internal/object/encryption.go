@@ -174,7 +174,7 @@ func (s *Service) loadUploadKey(ctx context.Context, target *destination) error 
 // just proven the cached bucket.
 func (s *Service) canShareBytes(ctx context.Context, input *CopyInput, source *metadata.Object) (bool, error) {
 	requested, mode := input.Encryption, getEncryptionMode(source.Encryption)
-	if input.restoresVersion() {
+	if input.restoresVersion(mode) {
 		return true, nil // This reveals and stores no byte, so it needs no key and ignores the default.
 	}
 	if err := checkCustomerKey(source.Encryption, input.Source.CustomerKey); err != nil {
@@ -196,6 +196,8 @@ func (c *CopyInput) mentionsEncryption() bool {
 	return c.Encryption != (Encryption{}) || c.Source.CustomerKey != nil
 }
 
-func (c *CopyInput) restoresVersion() bool {
-	return c.Source.VersionID != "" && !c.ReplaceHeaders && !c.ReplaceTags && !c.mentionsEncryption()
+// restoresVersion takes the mode of the source. tyto restore repeats AES256 for the policies that require that header.
+func (c *CopyInput) restoresVersion(mode EncryptionMode) bool {
+	repeatsMode := c.Source.Fingerprint != "" && c.Encryption.UsesMasterKey && mode == EncryptionMasterKey && c.Source.CustomerKey == nil
+	return c.Source.VersionID != "" && !c.ReplaceHeaders && !c.ReplaceTags && (!c.mentionsEncryption() || repeatsMode)
 }

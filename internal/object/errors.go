@@ -88,6 +88,8 @@ var (
 	ErrEntityTooLarge     = &Error{Code: "EntityTooLarge", Message: "The payload is larger than 5 GiB."}
 	ErrIncompleteBody     = &Error{Code: "IncompleteBody", Message: "The length of the body differs from the declared length."}
 	ErrBadDigest          = &Error{Code: "BadDigest", Message: "The checksum does not match the received bytes."}
+
+	ErrVersioningNotEnabled = &Error{Code: "InvalidBucketState", Message: "The request needs a bucket whose versioning is enabled."}
 )
 
 // Server-side failures. A write that fails with ErrUnavailable or ErrInternal may still take effect.

@@ -17,7 +17,9 @@ func (s *Service) CreateUpload(ctx context.Context, input CreateUploadInput) (Up
 	}
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
-	_, key, err := s.prepareWrite(ctx, &destination{bucket: input.Bucket, key: input.Key, encryption: input.Encryption})
+	_, key, err := s.prepareWrite(ctx, &destination{
+		conditionalCall: conditionalCall{bucket: input.Bucket, key: input.Key}, encryption: input.Encryption,
+	})
 	if err != nil {
 		return Upload{}, translateError(err)
 	}
@@ -68,7 +70,9 @@ func (s *Service) openPartDestination(ctx context.Context, name UploadName, part
 	if err != nil {
 		return nil, err
 	}
-	target := &destination{bucket: name.Bucket, key: name.Key, uploadID: id, partNumber: partNumber, encryption: stated}
+	target := &destination{
+		conditionalCall: conditionalCall{bucket: name.Bucket, key: name.Key}, uploadID: id, partNumber: partNumber, encryption: stated,
+	}
 	return target, s.loadUploadKey(ctx, target)
 }
 

@@ -75,10 +75,13 @@ func (d *digester) verify(payload *Payload, actualMD5 []byte) ([]byte, error) {
 // payloadReader passes a streamed payload to the extent writer. It counts the bytes and computes their
 // checksums, and keeps the client's delays out of the stall timer.
 type payloadReader struct {
-	payload  *Payload
+	payload *Payload
+	// stall is nil while nothing stores the bytes.
 	stall    *stallTimer
 	digester digester
-	size     int64
+	// digest, if not nil, computes the MD5, which the extent writer reports only if it stores all bytes.
+	digest hash.Hash
+	size   int64
 	// err is the first error that Read returned.
 	err error
 }
@@ -87,12 +90,17 @@ func (r *payloadReader) Read(buffer []byte) (int, error) {
 	if r.err != nil {
 		return 0, r.err
 	}
-	r.stall.pause()
-	defer r.stall.restart()
+	if r.stall != nil {
+		r.stall.pause()
+		defer r.stall.restart()
+	}
 	var count int
 	count, r.err = r.payload.Reader.Read(buffer)
 	r.size += int64(count)
 	r.digester.write(buffer[:count])
+	if r.digest != nil {
+		r.digest.Write(buffer[:count])
+	}
 
 	declaredSize := r.payload.Size
 	switch {

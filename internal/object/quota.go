@@ -2,7 +2,6 @@ package object
 
 import (
 	"context"
-	"errors"
 
 	"github.com/tyto-store/tyto/internal/metadata"
 )
@@ -41,20 +40,4 @@ func (s *Service) checkQuota(ctx context.Context, bucketName string) error {
 		return ErrQuotaExceeded.withMessage("The bucket accepts no further uploads: %v. Delete objects, or ask an operator to raise the quota.", err)
 	}
 	return nil
-}
-
-// mayRepeatConditionalWrite reports whether an earlier attempt may have succeeded, which only the payload can tell.
-// A client that took a refusal for the outcome of such a commit could delete the files that it references.
-func (d *destination) mayRepeatConditionalWrite() bool {
-	return d.conditions != nil && (d.attempt.IsRetry || d.acceptsIdenticalVersion)
-}
-
-// resolveOverQuota returns the result of an earlier attempt to store record, or else target.quotaErr.
-func (s *Service) resolveOverQuota(ctx context.Context, target *destination, record *metadata.Object, conditions *metadata.Conditions) (WriteOutput, error) {
-	if target.acceptsIdenticalVersion {
-		if output, err := s.checkIdenticalVersion(ctx, target, record); !errors.Is(err, metadata.ErrPreconditionFailed) {
-			return output, err
-		}
-	}
-	return s.resolveRetry(ctx, target.bucket, target.key, conditions, WriteOutput{}, target.quotaErr)
 }

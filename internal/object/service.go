@@ -90,6 +90,7 @@ var clientErrors = []struct {
 	{metadata.ErrNoSuchUpload, ErrNoSuchUpload},
 	{metadata.ErrBucketExists, ErrBucketExists},
 	{metadata.ErrBucketNotEmpty, ErrBucketNotEmpty},
+	{metadata.ErrVersioningNotEnabled, ErrVersioningNotEnabled},
 	{metadata.ErrPartChanged, ErrConflict},
 	{metadata.ErrConfigurationTooLarge, ErrInvalidRequest.withMessage("The settings of a bucket can have at most %d bytes together.", metadata.MaxBucketConfigurationSize)},
 	{metadata.ErrUpgradePending, ErrInvalidRequest.withMessage("This setting is available once every node of the cluster is upgraded.")},

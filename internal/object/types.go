@@ -166,7 +166,7 @@ type WriteOutput struct {
 	ModificationTime time.Time
 	Checksum         Checksum
 	Encryption       EncryptionMode
-	// Expiration is zero if no rule selects the object, and after the retry of a copy or a completion that had succeeded.
+	// Expiration is zero if no rule selects the object.
 	Expiration lifecycle.Deadline
 	// VersionID is empty without versioning. SourceVersionID is the Info.VersionID of the source of a copy.
 	VersionID, SourceVersionID string
@@ -177,6 +177,8 @@ type CopySource struct {
 	Bucket, Key, VersionID string
 	Conditions             Conditions
 	CustomerKey            *encryption.Secret
+	// Fingerprint, if not empty, must be the ListedMetadata.Fingerprint of the source.
+	Fingerprint string
 	// OnTransferStart, if not nil, is called at most once, on the caller's goroutine: when the source and
 	// the destination have passed every check, and a transfer begins that can take long.
 	OnTransferStart func()
@@ -187,6 +189,8 @@ type CopyInput struct {
 	Source      CopySource
 	Bucket, Key string
 	Conditions  Conditions
+	// NewestFingerprint, if not empty, requires enabled versioning, and a newest version or marker with that ListedMetadata.Fingerprint.
+	NewestFingerprint string
 	// ReplaceHeaders and ReplaceTags select Headers and Tags instead of those of the source.
 	ReplaceHeaders, ReplaceTags bool
 	// The storage class is always that of Headers, as in S3.
@@ -204,7 +208,12 @@ type CopyInput struct {
 type Deletion struct {
 	Key, VersionID string
 	IfMatch        string
-	Attempt        Attempt
+	// NewestFingerprint is as in CopyInput.
+	NewestFingerprint string
+	// Attempt must be empty unless the request has a condition, which may be that of another key.
+	Attempt Attempt
+	// Index is the position in the client's request, which can list a key twice.
+	Index int
 }
 
 // DeletionResult is the outcome of one Deletion.
@@ -228,6 +237,13 @@ type ListInput struct {
 // ListedMetadata is what a listing returns of an object only on request.
 type ListedMetadata struct {
 	Headers, Tags Pairs
+	// The other fields are set only in a listing of versions, once every node can check a Fingerprint.
+	Fingerprint string
+	Encryption  EncryptionMode
+	// MasterKeyID is empty unless Encryption is EncryptionMasterKey.
+	MasterKeyID string
+	// Checksum is withheld under a customer's key.
+	Checksum Checksum
 }
 
 // ListEntry is one object of a listing.
@@ -293,7 +309,8 @@ type CopyPartInput struct {
 	Source     CopySource
 	Encryption Encryption
 	// Range is RangeNone, or RangeBounded within the source.
-	Range Range
+	Range   Range
+	Attempt Attempt
 }
 
 // CompletedPart is one element of the part list that completes an upload.

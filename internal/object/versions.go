@@ -10,7 +10,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // NullVersionID is the ID of the version that was written while the bucket's versioning was not enabled.
@@ -189,7 +191,7 @@ func (s *Service) ListVersions(ctx context.Context, input ListVersionsInput) (ou
 		if entry.Version == nil {
 			output.CommonPrefixes = append(output.CommonPrefixes, entry.Key)
 		} else {
-			output.Versions = append(output.Versions, toListedVersion(entry, input.IncludesMetadata))
+			output.Versions = append(output.Versions, s.toListedVersion(entry, input.IncludesMetadata))
 		}
 	}
 	if output.IsTruncated = page.IsTruncated; page.IsTruncated {
@@ -201,7 +203,7 @@ func (s *Service) ListVersions(ctx context.Context, input ListVersionsInput) (ou
 	return output, nil
 }
 
-func toListedVersion(entry metadata.VersionEntry, includesMetadata bool) ListedVersion {
+func (s *Service) toListedVersion(entry metadata.VersionEntry, includesMetadata bool) ListedVersion {
 	version := entry.Version
 	listed := ListedVersion{
 		ListEntry: ListEntry{Key: entry.Key, Size: int64(version.Size), ETag: toETag(version.Md5, version.PartCount), ModificationTime: toTime(version.ModifiedTime)},
@@ -210,7 +212,22 @@ func toListedVersion(entry metadata.VersionEntry, includesMetadata bool) ListedV
 	listed.StorageClass = GetStorageClass(version.Headers)
 	// Before the cluster is upgraded, a listed version has neither a write ID nor metadata.
 	if includesMetadata && len(version.WriteId) > 0 {
-		listed.Metadata = &ListedMetadata{Headers: version.Headers, Tags: version.Tags}
+		listed.Metadata = s.toListedMetadata(version)
+	}
+	return listed
+}
+
+func (s *Service) toListedMetadata(version *metadata.Object) *ListedMetadata {
+	listed := &ListedMetadata{Headers: version.Headers, Tags: version.Tags}
+	if !s.metadata.GetClusterMap().Supports(topology.FeatureVersionConditions) {
+		return listed
+	}
+	listed.Fingerprint, listed.Encryption = version.ComputeFingerprint(), getEncryptionMode(version.Encryption)
+	if listed.Encryption == EncryptionMasterKey {
+		listed.MasterKeyID = encryption.FormatKeyID(version.Encryption.MasterKeyId)
+	}
+	if listed.Encryption != EncryptionCustomerKey {
+		listed.Checksum = decodeChecksum(version.Checksum, version.PartCount)
 	}
 	return listed
 }

@@ -244,3 +244,33 @@ func TestResultsDoNotDependOnTheCacheOfBuckets(t *testing.T) {
 		require.True(f, isClassified && failure.DeleteMarker != nil, err)
 	})
 }
+
+func TestTextThatIsNoETagMatchesNoDeleteMarker(t *testing.T) {
+	runInQuorumMode(t, func(f *fixture) {
+		f.setVersioning(VersioningEnabled)
+		deletion := Deletion{Key: "key", VersionID: f.deleteVersion("key", ""), IfMatch: "None"}
+		require.ErrorIs(f, f.writer.DeleteObject(background, testBucket, deletion).Err, ErrPreconditionFailed)
+	})
+}
+
+func TestRemovedNullMarkerIsReportedByBatchesAndRetries(t *testing.T) {
+	runInQuorumMode(t, func(f *fixture) {
+		f.put("object", nil)
+		f.setVersioning(VersioningSuspended)
+		var deletions []Deletion
+		for _, key := range []string{"first", "object", "last"} {
+			if key != "object" {
+				require.NoError(f, f.reader.DeleteObject(background, testBucket, Deletion{Key: key}).Err)
+			}
+			deletions = append(deletions, Deletion{Key: key, VersionID: NullVersionID, IfMatch: "*"})
+		}
+		for _, attempt := range []Attempt{firstAttempt, retryAttempt} {
+			for index := range deletions {
+				deletions[index].Attempt = attempt
+			}
+			actual, err := f.writer.DeleteObjects(background, testBucket, deletions)
+			require.NoError(f, err)
+			require.Equal(f, []DeletionResult{{MarkerID: NullVersionID}, {}, {MarkerID: NullVersionID}}, actual)
+		}
+	})
+}

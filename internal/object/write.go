@@ -1,6 +1,7 @@
 package object
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/md5"
@@ -16,13 +17,14 @@ import (
 
 // destination is the record that a payload is written for: an object, or a part if uploadID is set.
 type destination struct {
-	bucket, key string
+	conditionalCall
 
 	headers, tags Pairs
-	conditions    *metadata.Conditions
-	// attempt is set for PutObject, whose request ID depends on the payload.
+	// attempt is set for PutObject, whose call ID depends on the payload.
 	attempt                 Attempt
 	acceptsIdenticalVersion bool
+	// payload has the size, ETag and checksum of a conditional PutObject, once they are verified.
+	payload *metadata.Part
 
 	encryption Encryption
 
@@ -38,8 +40,6 @@ type destination struct {
 	openContext context.Context
 	// readsStoredTime is set for CopyObject, the only write whose response has the object's time.
 	readsStoredTime bool
-	// quotaErr, if not nil, is the outcome unless an earlier attempt of the request has succeeded.
-	quotaErr error
 }
 
 // PutObject stores a new version of a key.
@@ -47,25 +47,39 @@ func (s *Service) PutObject(ctx context.Context, input PutInput) (WriteOutput, e
 	if err := s.validateNewObject(input.Key, input.Headers, input.Tags); err != nil {
 		return WriteOutput{}, err
 	}
-	return s.writePayload(ctx, &input.Payload, &destination{
-		bucket:     input.Bucket,
-		key:        input.Key,
-		headers:    input.Headers,
-		tags:       input.Tags,
-		conditions: input.Conditions.toRecordConditions(),
-		attempt:    input.Attempt,
-		encryption: input.Encryption,
+	target := &destination{
+		conditionalCall: conditionalCall{bucket: input.Bucket, key: input.Key, conditions: input.Conditions.toRecordConditions()},
+		headers:         input.Headers,
+		tags:            input.Tags,
+		attempt:         input.Attempt,
+		encryption:      input.Encryption,
 
 		acceptsIdenticalVersion: input.AcceptsIdenticalVersion,
-	})
+	}
+	output, err := s.writePayload(ctx, &input.Payload, target)
+	if target.payload == nil {
+		return output, err
+	}
+	output, err = s.finishCall(ctx, &target.conditionalCall, output, err)
+	isRefused := errors.Is(err, ErrPreconditionFailed) || errors.Is(err, ErrQuotaExceeded) || errors.Is(err, ErrClusterFull)
+	if isRefused && target.acceptsIdenticalVersion {
+		return s.checkIdenticalVersion(ctx, target, err)
+	}
+	return output, err
 }
 
 func (s *Service) writePayload(ctx context.Context, payload *Payload, target *destination) (WriteOutput, error) {
 	if err := s.checkQuota(cmp.Or(target.openContext, ctx), target.bucket); err != nil {
-		if !errors.Is(err, ErrQuotaExceeded) || !target.mayRepeatConditionalWrite() {
+		isBuffered := payload.Reader == nil
+		if !errors.Is(err, ErrQuotaExceeded) || !target.mayRepeatConditionalWrite() && (!isBuffered || !target.needsPayloadIdentity()) {
 			return WriteOutput{}, err
 		}
-		target.quotaErr = err
+		refused := *payload
+		if isBuffered {
+			refused.Reader, refused.Size = bytes.NewReader(payload.Data), int64(len(payload.Data))
+		}
+		reader := &payloadReader{payload: &refused, digest: md5.New(), digester: newDigester(payload.Checksum.Algorithm, ChecksumNone)}
+		return WriteOutput{}, s.refusePayload(reader, target, err)
 	}
 	switch {
 	case payload.Reader == nil:
@@ -88,6 +102,7 @@ func (s *Service) writeBuffered(ctx context.Context, payload *Payload, target *d
 	if err != nil {
 		return WriteOutput{}, err
 	}
+	s.identifyPayload(target, int64(len(payload.Data)), digest[:], checksum)
 
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
@@ -155,6 +170,9 @@ func (s *Service) writeStreamed(ctx context.Context, payload *Payload, target *d
 	transferContext, stall := startStallTimer(ctx, stepTimeout, s.writer.GetLastBulkAppendTime)
 	defer stall.stop()
 	reader := &payloadReader{payload: payload, stall: stall, digester: newDigester(payload.Checksum.Algorithm, target.uploadID.getAlgorithm())}
+	if target.mayRepeatConditionalWrite() {
+		reader.digest = md5.New()
+	}
 	owner := extent.Owner{BucketID: bucket.Id, Key: target.key, WriteID: extent.NewWriteID()}
 	var sealer *encryption.Cipher
 	if secret := target.writeKey.secret; secret != nil {
@@ -170,6 +188,8 @@ func (s *Service) writeStreamed(ctx context.Context, payload *Payload, target *d
 	switch {
 	case reader.err != nil && !reader.isComplete():
 		return WriteOutput{}, reader.err
+	case errors.Is(err, extent.ErrClusterFull) && reader.digest != nil:
+		return WriteOutput{}, s.refusePayload(reader, target, toStorageFailure(err))
 	case err != nil:
 		return WriteOutput{}, toStorageFailure(err)
 	case reader.err == nil:
@@ -178,6 +198,7 @@ func (s *Service) writeStreamed(ctx context.Context, payload *Payload, target *d
 	if part.Checksum, err = reader.digester.verify(payload, part.Md5); err != nil {
 		return WriteOutput{}, err
 	}
+	s.identifyPayload(target, reader.size, part.Md5, part.Checksum)
 
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
@@ -224,17 +245,12 @@ func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *met
 	part.IsEncrypted, part.Md5 = target.writeKey.secret != nil, target.writeKey.getETag(part.Md5)
 	if target.uploadID != nil {
 		part.Number, part.ModifiedTime = uint32(target.partNumber), s.getTimestamp()
-		if err := s.metadata.PutPart(ctx, bucket, target.key, target.uploadID, part); err != nil {
+		if err := s.metadata.PutPartOfCall(ctx, bucket, target.key, target.uploadID, part, target.conditions); err != nil {
 			return WriteOutput{}, err
 		}
 		output := toPart(part).WriteOutput
 		output.Encryption = getEncryptionMode(target.writeKey.stored)
 		return output, nil
-	}
-	conditions := target.conditions
-	if conditions != nil {
-		conditions = s.addRequestID(conditions, target.attempt, "put", target.bucket, target.key,
-			string(part.Md5), string(part.Checksum), string(target.headers), string(target.tags))
 	}
 	record := &metadata.Object{
 		Size:         part.Size,
@@ -244,20 +260,15 @@ func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *met
 		Headers:      target.headers,
 		Tags:         target.tags,
 		Checksum:     part.Checksum,
-		RequestId:    conditions.GetRequestId(),
+		RequestId:    target.conditions.GetRecordedID(),
 		Encryption:   target.writeKey.stored,
 	}
 	if part.Size > 0 {
 		part.Md5, part.Checksum = nil, nil
 		record.Parts = []*metadata.Part{part}
 	}
-	if target.quotaErr != nil {
-		return s.resolveOverQuota(ctx, target, record, conditions)
-	}
-	receipt, err := s.metadata.PutVersion(ctx, bucket, target.key, record, conditions, body)
-	if target.acceptsIdenticalVersion && errors.Is(err, metadata.ErrPreconditionFailed) {
-		return s.checkIdenticalVersion(ctx, target, record)
-	}
+	receipt, err := s.metadata.PutVersion(ctx, bucket, target.key, record, target.conditions, body)
+	target.isDecided = isConditionFailure(err)
 	if err != nil {
 		return WriteOutput{}, err
 	}
@@ -266,12 +277,8 @@ func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *met
 	if target.readsStoredTime {
 		output.ModificationTime = s.resolveStoredTime(ctx, target.bucket, target.key, record, receipt.StoredTime)
 	}
-	if part.IsEncrypted && conditions.GetIsRetry() {
-		// The attempt that has succeeded may precede the bucket's default.
-		return s.resolveRetry(ctx, target.bucket, target.key, conditions, output, nil)
-	}
-	output.VersionID, err = s.resolveVersionID(ctx, target.bucket, target.key, conditions, receipt.VersionID)
-	return output, err
+	output.VersionID = FormatVersionID(receipt.VersionID)
+	return output, nil
 }
 
 // SetObjectTags replaces the tags of the version with versionText, or else of the current one. An empty list deletes them.

@@ -208,9 +208,11 @@ func TestCopyOntoItselfChangesOnlyTheRecord(t *testing.T) {
 		}
 		require.Equal(f, expected, f.requireBytes(GetInput{Key: "key"}, data).Info)
 
-		require.ErrorIs(f, getError(f.writer.host.SetAttributes(background, testBucket, "key", nil, before, nil)), metadata.ErrObjectReplaced, "older revision")
+		bucket, err := f.writer.host.ResolveBucket(background, testBucket)
+		require.NoError(f, err)
+		require.ErrorIs(f, getError(f.writer.host.SetAttributes(background, bucket, "key", nil, before, nil)), metadata.ErrObjectReplaced, "older revision")
 		f.put("key", data)
-		require.ErrorIs(f, getError(f.writer.host.SetAttributes(background, testBucket, "key", nil, before, nil)), metadata.ErrObjectReplaced, "older version")
+		require.ErrorIs(f, getError(f.writer.host.SetAttributes(background, bucket, "key", nil, before, nil)), metadata.ErrObjectReplaced, "older version")
 	})
 }
 

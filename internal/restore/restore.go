@@ -3,6 +3,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
@@ -38,13 +39,11 @@ type Change struct {
 	Size      int64
 	// Err, if not nil, is why the key must be skipped.
 	Err error
-	// currentETag is empty if the key is deleted now.
-	currentETag string
-	// storageClass is that of the version to restore.
-	storageClass string
+	// headers make the write depend on the listed versions, and repeat what a copy does not inherit.
+	headers []sigv4.Field
 }
 
-// ErrKeyChanged means that another client has written the key, or removed the version, since it was listed.
+// ErrKeyChanged means that another client has written the key, or changed or removed the version, since it was listed.
 var ErrKeyChanged = errors.New("another client has changed the key")
 
 // ErrFutureVersion means that a gateway whose clock is ahead has dated the current version. Its successor would get the same
@@ -57,7 +56,8 @@ const maxClockLag = 2 * time.Second
 // Restorer restores one prefix.
 type Restorer struct{ client *client }
 
-// New refuses a bucket whose versioning is not enabled, because a restore would overwrite its null versions. The caller must close the result.
+// New refuses a bucket whose versioning is not enabled, because a restore would overwrite its null versions. The shards check
+// that again for each write. The caller must close the result.
 func New(ctx context.Context, config Config) (*Restorer, error) {
 	if config.Concurrency < 1 || len(config.Endpoints) == 0 {
 		return nil, fmt.Errorf("the concurrency is %d and there are %d endpoints; expected at least 1 of each", config.Concurrency, len(config.Endpoints))
@@ -93,7 +93,12 @@ type listedVersion struct {
 	StorageClass string
 	UserTags     string
 	OtherHeaders string
-	UserMetadata struct {
+	// Fingerprint is empty unless the cluster can make a write depend on it.
+	Fingerprint    string
+	Encryption     string
+	MasterKeyID    string `xml:"MasterKeyId"`
+	StoredChecksum string
+	UserMetadata   struct {
 		Content string `xml:",innerxml"`
 	}
 }
@@ -106,33 +111,74 @@ type versionPage struct {
 }
 
 // getState returns what a reader sees of v, which is nothing if v is a delete marker or the zero value.
-func (v *listedVersion) getState() [4]string {
-	return [...]string{v.ETag, v.UserTags, v.UserMetadata.Content, v.OtherHeaders}
+func (v *listedVersion) getState() [7]string {
+	return [...]string{v.ETag, v.UserTags, v.UserMetadata.Content, v.OtherHeaders, v.Encryption, v.MasterKeyID, v.StoredChecksum}
 }
 
-// VisitChanges lists the prefix, and calls visit for each key whose bytes, headers or tags differ from those at the time.
+// checkCompleteness fails if the listing lacks what a comparison of v, or a write that depends on it, needs.
+func (v *listedVersion) checkCompleteness() error {
+	switch {
+	case v.ETag != "" && v.UserMetadata.Content == "":
+		return errors.New("the listing omits its headers and tags; the access key needs s3:GetObjectVersion and s3:GetObjectVersionTagging")
+	case v.Key != "" && v.Fingerprint == "":
+		return errors.New("the cluster cannot refuse a restore that a concurrent change has outdated; upgrade every node first")
+	}
+	return nil
+}
+
+// planChange returns nil if newest has the state of target, which is the zero value if the key had no version at the time.
+func planChange(newest, target *listedVersion) (*Change, error) {
+	if *target == *newest || target.ETag == "" && newest.ETag == "" {
+		return nil, nil
+	}
+	key, err := url.PathUnescape(newest.Key)
+	if err = cmp.Or(err, newest.checkCompleteness(), target.checkCompleteness()); err != nil {
+		return nil, fmt.Errorf("key %q: %w", cmp.Or(key, newest.Key), err)
+	}
+	if target.getState() == newest.getState() {
+		return nil, nil
+	}
+	change := &Change{Key: key}
+	addHeader := func(name, value string) {
+		if value != "" {
+			change.headers = append(change.headers, sigv4.Field{Name: name, Value: value})
+		}
+	}
+	addHeader("x-amz-tyto-if-newest-fingerprint", newest.Fingerprint)
+	// The fingerprint implies the condition on the ETag, but a policy may require one.
+	addHeader("if-match", newest.ETag)
+	if newest.ETag == "" {
+		addHeader("if-none-match", "*")
+	} else if time.Until(newest.LastModified) > maxClockLag {
+		change.Err = fmt.Errorf("%w, at %s; check the clocks", ErrFutureVersion, newest.LastModified.Format(time.RFC3339))
+	}
+	if target.ETag != "" {
+		change.VersionID, change.Size = target.VersionID, target.Size
+		addHeader("x-amz-tyto-copy-source-if-fingerprint", target.Fingerprint)
+		addHeader("x-amz-storage-class", target.StorageClass)
+		if target.Encryption == "SSE-S3" {
+			addHeader("x-amz-server-side-encryption", "AES256")
+		}
+	}
+	return change, nil
+}
+
+// VisitChanges lists the prefix, and calls visit for each key whose bytes, headers, tags or encryption differ from those at the time.
 // It returns the number of keys that it has examined.
 func (r *Restorer) VisitChanges(ctx context.Context, visit func(Change) error) (keyCount int, err error) {
 	var newest listedVersion
 	isDecided := true
 	// decide takes the version of newest.Key at the time.
 	decide := func(target *listedVersion) error {
-		wasDecided := isDecided
-		if isDecided = true; wasDecided || target.getState() == newest.getState() {
+		if isDecided {
 			return nil
 		}
-		key, err := url.PathUnescape(newest.Key)
-		change := Change{Key: key, currentETag: newest.ETag}
-		if target.ETag != "" {
-			change.VersionID, change.Size, change.storageClass = target.VersionID, target.Size, target.StorageClass
-		}
-		if newest.ETag != "" && time.Until(newest.LastModified) > maxClockLag {
-			change.Err = fmt.Errorf("%w, at %s; check the clocks", ErrFutureVersion, newest.LastModified.Format(time.RFC3339))
-		}
-		if err != nil {
+		isDecided = true
+		change, err := planChange(&newest, target)
+		if change == nil {
 			return err
 		}
-		return visit(change)
+		return visit(*change)
 	}
 	for page := (versionPage{IsTruncated: true}); page.IsTruncated; {
 		if isDecided {
@@ -198,16 +244,10 @@ func (r *Restorer) ApplyChanges(ctx context.Context, report func(Change, error))
 }
 
 func (r *Restorer) applyChange(ctx context.Context, change Change) error {
-	method, headers := http.MethodDelete, []sigv4.Field{{Name: "if-match", Value: change.currentETag}}
-	if change.currentETag == "" {
-		headers[0] = sigv4.Field{Name: "if-none-match", Value: "*"}
-	}
+	method, headers := http.MethodDelete, change.headers
 	if change.VersionID != "" {
 		source := escapePath(r.client.config.Bucket+"/"+change.Key) + "?versionId=" + change.VersionID
-		method, headers = http.MethodPut, append(headers, sigv4.Field{Name: "x-amz-copy-source", Value: source})
-		if change.storageClass != "" { // A copy does not inherit it.
-			headers = append(headers, sigv4.Field{Name: "x-amz-storage-class", Value: change.storageClass})
-		}
+		method, headers = http.MethodPut, append(slices.Clip(headers), sigv4.Field{Name: "x-amz-copy-source", Value: source})
 	}
 	_, err := r.client.send(ctx, method, change.Key, nil, headers...)
 	if failure, isResponse := errors.AsType[*responseError](err); isResponse &&

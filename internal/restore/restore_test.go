@@ -10,7 +10,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/sigv4"
 )
+
+// listedMetadata is what an upgraded cluster lists of a version without headers.
+const listedMetadata = "<UserMetadata><content-type>text</content-type></UserMetadata><Fingerprint>0</Fingerprint>"
 
 // test/s3api checks a restore on a cluster. This server has the failures.
 func TestRestoreRetriesSkipsChangedKeysAndStopsAtARefusal(t *testing.T) {
@@ -26,7 +31,8 @@ func TestRestoreRetriesSkipsChangedKeysAndStopsAtARefusal(t *testing.T) {
 		case request.Method == http.MethodGet:
 			fmt.Fprint(response, "<ListVersionsResult><Name>lake</Name>")
 			for _, key := range []string{"busy", "changed", "denied", "later"} {
-				fmt.Fprintf(response, "<Version><Key>%s</Key><ETag>tag</ETag><LastModified>2020-01-10T08:00:01.000Z</LastModified></Version>", key)
+				fmt.Fprintf(response, "<Version><Key>%s</Key><ETag>tag</ETag><LastModified>2020-01-10T08:00:01.000Z</LastModified>", key)
+				fmt.Fprint(response, listedMetadata, "</Version>")
 			}
 			fmt.Fprint(response, "</ListVersionsResult>")
 		default:
@@ -67,11 +73,13 @@ func TestRestoreSkipsAFutureVersionAndComparesEveryHeader(t *testing.T) {
 			assert.NotEqual(t, "/lake/future", request.URL.Path)
 			return
 		}
-		const older = "<VersionId>1</VersionId><ETag>tag</ETag><LastModified>2019-01-01T00:00:00Z</LastModified>"
+		const older = "<VersionId>1</VersionId><ETag>tag</ETag><LastModified>2019-01-01T00:00:00Z</LastModified>" + listedMetadata
 		fmt.Fprint(response, "<Result><Status>Enabled</Status>",
-			"<DeleteMarker><Key>deleted</Key><LastModified>9999-01-01T00:00:00Z</LastModified></DeleteMarker><Version><Key>deleted</Key>", older, "</Version>",
-			"<Version><Key>future</Key><ETag>tag</ETag><LastModified>9999-01-01T00:00:00Z</LastModified></Version>",
-			"<Version><Key>header</Key><ETag>tag</ETag><LastModified>2021-01-01T00:00:00Z</LastModified><OtherHeaders>a=b</OtherHeaders></Version>",
+			"<DeleteMarker><Key>deleted</Key><LastModified>9999-01-01T00:00:00Z</LastModified><Fingerprint>0</Fingerprint></DeleteMarker>",
+			"<Version><Key>deleted</Key>", older, "</Version>",
+			"<Version><Key>future</Key><ETag>tag</ETag><LastModified>9999-01-01T00:00:00Z</LastModified>", listedMetadata, "</Version>",
+			"<Version><Key>header</Key><ETag>tag</ETag><LastModified>2021-01-01T00:00:00Z</LastModified><OtherHeaders>a=b</OtherHeaders>",
+			listedMetadata, "</Version>",
 			"<Version><Key>header</Key>", older, "</Version></Result>")
 	}))
 	defer server.Close()
@@ -84,4 +92,35 @@ func TestRestoreSkipsAFutureVersionAndComparesEveryHeader(t *testing.T) {
 	require.ErrorIs(t, actual["future"], ErrFutureVersion)
 	delete(actual, "future")
 	require.Equal(t, map[string]error{"deleted": nil, "header": nil}, actual)
+}
+
+func TestChangeDependsOnTheListedVersionsAndUndoesEncryption(t *testing.T) {
+	t.Parallel()
+	target := listedVersion{Key: "key", ETag: "tag", VersionID: "1", Fingerprint: "old", Encryption: "SSE-S3", MasterKeyID: "first"}
+	target.UserMetadata.Content = "<content-type>text</content-type>"
+	planAfter := func(update func(newest *listedVersion)) (*Change, error) {
+		newest := target
+		newest.VersionID, newest.Fingerprint = "2", "new"
+		update(&newest)
+		return planChange(&newest, &target)
+	}
+	change, err := planAfter(func(*listedVersion) {})
+	require.NoError(t, err)
+	require.Nil(t, change)
+	for _, update := range []func(*listedVersion){
+		func(newest *listedVersion) { newest.Encryption = "" },
+		func(newest *listedVersion) { newest.MasterKeyID = "second" },
+		func(newest *listedVersion) { newest.StoredChecksum = "ChecksumCRC32 AAAAAA==" },
+	} {
+		change, err = planAfter(update)
+		require.NoError(t, err)
+		require.Equal(t, []sigv4.Field{
+			{Name: "x-amz-tyto-if-newest-fingerprint", Value: "new"}, {Name: "if-match", Value: "tag"},
+			{Name: "x-amz-tyto-copy-source-if-fingerprint", Value: "old"}, {Name: "x-amz-server-side-encryption", Value: "AES256"},
+		}, change.headers)
+	}
+	_, err = planAfter(func(newest *listedVersion) { newest.UserMetadata.Content = "" })
+	require.ErrorContains(t, err, "s3:GetObjectVersionTagging")
+	_, err = planAfter(func(newest *listedVersion) { newest.Fingerprint = "" })
+	require.ErrorContains(t, err, "upgrade every node")
 }

@@ -141,7 +141,7 @@ func TestGrantsCoverCopySourcesListingsAndBatches(t *testing.T) {
 
 	actual := server.send(testRequest{line: "POST /lake?delete", key: key,
 		body: "<Delete><Object><Key>secret</Key></Object><Object><Key>data/a</Key></Object></Delete>"})
-	require.Equal(t, [][]any{{"lake", []object.Deletion{{Key: "data/a"}}}}, store.takeCalls())
+	require.Equal(t, [][]any{{"lake", []object.Deletion{{Key: "data/a", Index: 1}}}}, store.takeCalls())
 	require.Contains(t, actual.body, "<Error><Key>secret</Key><Code>AccessDenied</Code>")
 	require.Contains(t, actual.body, "<Deleted><Key>data/a</Key></Deleted>")
 

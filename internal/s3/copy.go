@@ -33,6 +33,8 @@ func (c *call) copyObject() (err error) {
 	if input.Source, err = c.parseCopySource(); err != nil {
 		return err
 	}
+	input.NewestFingerprint = c.joinHeader(object.NewestFingerprintHeader)
+	input.Source.Fingerprint = c.joinHeader(object.SourceFingerprintHeader)
 	if input.ReplaceHeaders, err = c.parseDirective("x-amz-metadata-directive"); err != nil {
 		return err
 	}

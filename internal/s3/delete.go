@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/xml"
 	"net/http"
+	"slices"
 
 	"github.com/tyto-store/tyto/internal/object"
 )
@@ -18,7 +19,11 @@ func init() {
 }
 
 func (c *call) deleteObject() error {
-	deletion := object.Deletion{Key: c.key, VersionID: c.getVersionID(), IfMatch: c.joinHeader("if-match"), Attempt: c.parseAttempt()}
+	deletion := object.Deletion{Key: c.key, VersionID: c.getVersionID(), IfMatch: c.joinHeader("if-match")}
+	deletion.NewestFingerprint = c.joinHeader(object.NewestFingerprintHeader)
+	if deletion.IfMatch != "" || deletion.NewestFingerprint != "" {
+		deletion.Attempt = c.parseAttempt()
+	}
 	result := c.objects.DeleteObject(c.ctx, c.bucket, deletion)
 	if result.Err != nil {
 		return result.Err
@@ -70,13 +75,18 @@ func (c *call) deleteObjects() error {
 	if count := len(request.Objects); count == 0 || count > object.MaxPageSize {
 		return newError("MalformedXML", "The request lists %d objects; expected 1 to %d.", count, object.MaxPageSize)
 	}
-	attempt := c.parseAttempt()
+	var attempt object.Attempt
+	if slices.ContainsFunc(request.Objects, func(entry deleteRequestEntry) bool { return entry.ETag.isPresent }) {
+		attempt = c.parseAttempt()
+	}
 	refusals := make([]error, len(request.Objects))
 	deletions := make([]object.Deletion, 0, len(request.Objects))
 	for index := range request.Objects {
 		entry := &request.Objects[index]
 		if refusals[index] = c.checkDeletion(entry); refusals[index] == nil {
-			deletions = append(deletions, object.Deletion{Key: entry.Key.value, VersionID: entry.VersionID.value, IfMatch: entry.ETag.value, Attempt: attempt})
+			deletions = append(deletions, object.Deletion{
+				Key: entry.Key.value, VersionID: entry.VersionID.value, IfMatch: entry.ETag.value, Attempt: attempt, Index: index,
+			})
 		}
 	}
 	var outcomes []object.DeletionResult

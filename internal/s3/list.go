@@ -123,7 +123,7 @@ func (l *listing) appendEntry(d document, entry *object.ListEntry, versionID str
 	d = strconv.AppendInt(d.raw("<Size>"), entry.Size, 10)
 	d = d.raw("</Size>").storageClass(entry.StorageClass)
 	if entry.Metadata != nil && l.call.mayListMetadata(entry.Key, versionID) {
-		d = d.objectMetadata(entry.Metadata)
+		d = d.objectMetadata(entry.Metadata).versionState(entry.Metadata)
 	}
 	return d
 }

@@ -89,7 +89,7 @@ func (c *call) uploadPart() (err error) {
 }
 
 func (c *call) uploadPartCopy() (err error) {
-	input := object.CopyPartInput{UploadName: c.getUploadName()}
+	input := object.CopyPartInput{UploadName: c.getUploadName(), Attempt: c.parseAttempt()}
 	if input.PartNumber, err = c.parsePartNumber(); err != nil {
 		return err
 	}

@@ -18,7 +18,11 @@ func (c *call) parseAttempt() object.Attempt {
 	for field := range strings.SplitSeq(c.getHeader("amz-sdk-request"), ";") {
 		if text, isAttempt := strings.CutPrefix(ascii.TrimSpace(field), "attempt="); isAttempt {
 			number, err := strconv.Atoi(text)
-			return object.Attempt{AccessKeyID: c.authorization.AccessKey, InvocationID: invocationID, IsRetry: err == nil && number > 1}
+			attempt := object.Attempt{AccessKeyID: c.principal.Key.Id, InvocationID: invocationID, IsRetry: err == nil && number > 1}
+			if c.principal.Session != nil {
+				attempt.SessionID = c.principal.Session.ID
+			}
+			return attempt
 		}
 	}
 	return object.Attempt{}

@@ -116,6 +116,9 @@ func (c *call) listObjectVersions() error {
 		if version.IsDeleteMarker {
 			element = "DeleteMarker"
 			result = l.appendKey(result.open(element), "Key", version.Key).timestamp("LastModified", version.ModificationTime)
+			if version.Metadata != nil {
+				result = result.versionState(version.Metadata)
+			}
 		} else {
 			result = l.appendEntry(result.open(element), &version.ListEntry, version.VersionID)
 		}

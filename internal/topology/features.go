@@ -53,6 +53,10 @@ const (
 	FeatureLossSearch
 	// FeatureWrappedKeys is Map.wrapped_master_keys, AccessKey.master_key_id, and the counts and listings of the uses of master keys.
 	FeatureWrappedKeys
+	// FeatureCallResults is the table with the results of conditional calls.
+	FeatureCallResults
+	// FeatureVersionConditions is the conditions on the fingerprints of versions.
+	FeatureVersionConditions
 	featureCount
 )
 
@@ -77,6 +81,8 @@ var featureVersions = [featureCount]uint32{
 	FeatureLossSearch:          4,
 	FeatureStorageClasses:      4,
 	FeatureWrappedKeys:         5,
+	FeatureCallResults:         5,
+	FeatureVersionConditions:   5,
 }
 
 // GetVersion returns the first protocol version that has the feature.

@@ -9,7 +9,7 @@ so a ninth needs a protocol version. Four features are planned, and would each t
 |---|---|---|---|
 | 5 | versioning | object's key, `00`, a sequence number that sorts the newest first | Noncurrent versions and delete markers. In table 0 they would slow every listing. The current version stays there. |
 | 6 | versioning | object's key, `00`, write ID, part index | The layouts of a versioned bucket. The keys of table 3 have no version, so a second long object would overwrite the rows of the first. |
-| 7 | none | | A change feed is the likeliest user. |
+| 7 | [results of calls](call-results.md) | object's key, `00`, call ID | It was kept free at first, with a change feed as the likeliest user. |
 
 Lifecycle rules, the versioning state and the default encryption are in `Bucket.configuration` ([bucket-configuration.md](bucket-configuration.md)). A sweep's cursor is a shard-local row.
 A wrapped data key belongs in its `Part`, and a coded layout in its `extent.Row`. So the other three features need no table.

@@ -1,5 +1,7 @@
 # A retried conditional write gets the result of its first attempt
 
+[call-results.md](call-results.md) has replaced this design.
+
 **Problem.** A conditional PUT commits, but its client gets 503 or no response. The SDK retries, and gets 412 from its own first attempt. The program concludes that it has lost a race
 that it has won. Sessions (I2) only cover the retries of one gateway; the client's retry is a new request, often through another node. Since a conditional DELETE of an absent key gives 404, it has the same problem.
 

@@ -9,7 +9,7 @@ func TestExactlyOnceRules(t *testing.T) {
 	checkMutants(t, []mutant{
 		{failpoint: "apply-retried-command", directory: "internal/metadata/state"},
 		{failpoint: "propose-ungated-command", directory: "internal/metadata/client", run: "TestLeaderProposesNoCommand"},
-		{failpoint: "deduplicate-first-attempt", directory: "internal/metadata/state", run: "TestRetriedRequest"},
+		{failpoint: "deduplicate-first-attempt", directory: "internal/metadata/state", run: "TestCallsMatchAModel"},
 		{failpoint: "forget-refusal", directory: "internal/metadata/state"},
 		{failpoint: "renumber-forwarded-write", directory: "internal/object", run: "TestI2ForwardedWrite"},
 		{failpoint: "propose-late-body", directory: "internal/object", run: "TestI9LeaderProposesNoRecord"},

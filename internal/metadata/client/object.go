@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -168,13 +169,23 @@ func (c *Client) SetTags(ctx context.Context, bucketName, key string, versionID,
 
 // SetAttributes stores the headers, tags and modification time of update in the record of key. With versioning, it adds a
 // version that shares the bytes of the one with versionID, or else of the current one. It returns ErrObjectReplaced unless
-// the source has the write ID and revision of update. conditions are about the current version.
-func (c *Client) SetAttributes(ctx context.Context, bucketName, key string, versionID []byte, update *metadata.Object, conditions *metadata.Conditions) (Receipt, error) {
+// the source has the write ID and revision of update, and bucket is current. conditions are about the current version.
+func (c *Client) SetAttributes(
+	ctx context.Context, bucket *metadata.Bucket, key string, versionID []byte, update *metadata.Object, conditions *metadata.Conditions,
+) (Receipt, error) {
 	command := &metadata.Command{
 		Operation: metadata.Operation_OPERATION_SET_ATTRIBUTES, Value: metadata.EncodeRecord(update), Conditions: conditions,
 		GatewayTime: update.ModifiedTime,
 	}
-	storedTime, err := c.commitVersionByName(ctx, bucketName, key, versionID, command)
+	if err := c.addressCommand(command, bucket, key, versionID); err != nil {
+		return Receipt{}, err
+	}
+	storedTime, err := c.commitVersion(ctx, bucket, command, nil)
+	if errors.Is(err, metadata.ErrBucketClosed) {
+		// The caller has chosen to share the bytes under the replaced configuration, so it must start again.
+		_, err = c.reopenBucket(ctx, bucket)
+		return Receipt{}, cmp.Or(err, metadata.ErrObjectReplaced)
+	}
 	return newReceipt(command, command.NewWriteId, storedTime), err
 }
 

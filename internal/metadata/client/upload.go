@@ -20,7 +20,17 @@ func (c *Client) CreateUpload(ctx context.Context, bucketName, key string, uploa
 // PutPart adds part to an upload, or replaces the part with its number. Its frames must name
 // bucket.Id as their owner.
 func (c *Client) PutPart(ctx context.Context, bucket *metadata.Bucket, key string, uploadID []byte, part *metadata.Part) error {
+	return c.PutPartOfCall(ctx, bucket, key, uploadID, part, nil)
+}
+
+// PutPartOfCall is PutPart for the call that conditions identify. They are nil or have stores_result, and are not evaluated.
+func (c *Client) PutPartOfCall(
+	ctx context.Context, bucket *metadata.Bucket, key string, uploadID []byte, part *metadata.Part, conditions *metadata.Conditions,
+) error {
 	command := newCommand(bucket, metadata.Operation_OPERATION_PUT_PART, key)
+	if conditions != nil {
+		command.Conditions, command.GatewayTime = conditions, part.ModifiedTime
+	}
 	command.UploadId, command.PartNumber, command.ExtentIds = uploadID, part.Number, metadata.GetExtentIDs(part)
 	epoch := c.view.Snapshot().Epoch
 	command.Value = metadata.EncodeExtendedRecord(part, &metadata.Part{Epoch: epoch})

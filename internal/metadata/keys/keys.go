@@ -134,6 +134,17 @@ func EncodeUpload(objectKey, uploadID []byte) []byte {
 	return append(appendSeparator(objectKey, len(uploadID)), uploadID...)
 }
 
+// EncodeCallResult returns the key of a row of the call table.
+func EncodeCallResult(objectKey, callID []byte) []byte {
+	return append(appendSeparator(objectKey, len(callID)), callID...)
+}
+
+// DecodeCallResult is the inverse of EncodeCallResult. The results alias encoded.
+func DecodeCallResult(encoded []byte) (objectKey, callID []byte) {
+	objectKey = TrimSuffix(encoded)
+	return objectKey, encoded[len(objectKey)+1:]
+}
+
 // EncodePartPrefix returns the prefix of an upload's rows in the part table. uploadID must be
 // shorter than 256 bytes.
 func EncodePartPrefix(objectKey, uploadID []byte) []byte {

@@ -82,6 +82,16 @@ var operations = [...]operation{
 		apply: (*Machine).expireVersion, scope: scopeBucket, effect: affectsOwnKey, minProtocolVersion: topology.FeatureLifecycle.GetVersion(),
 	},
 
+	// applyCall stores the result.
+	metadata.Operation_OPERATION_STORE_CALL_RESULT: {
+		apply: (*Machine).refuseCommand, scope: scopeBucket, effect: affectsNoKey,
+		minProtocolVersion: topology.FeatureCallResults.GetVersion(),
+	},
+	metadata.Operation_OPERATION_EXPIRE_CALL_RESULTS: {
+		apply: (*Machine).expireCallResults, scope: scopeShard, effect: affectsNoKey, allowsOneZone: true,
+		minProtocolVersion: topology.FeatureCallResults.GetVersion(),
+	},
+
 	metadata.Operation_OPERATION_RAISE_REVOCATION_FLOOR: {
 		apply: (*Machine).raiseRevocationFloor, scope: scopeAnyKey, effect: affectsAllKeys, allowsOneZone: true,
 		minProtocolVersion: topology.FeatureRevocationFloor.GetVersion(),
@@ -118,7 +128,16 @@ func (s *Machine) execute(batch journal.Batch, operation *operation, command *me
 	case command.Versioning != metadata.Versioning_VERSIONING_UNSPECIFIED && s.copiedLayoutRows > maxCopiedLayoutRows:
 		return metadata.Status_STATUS_OVERLOADED, nil
 	case len(command.Conditions.GetRequestId()) > 0:
-		return s.applyRequest(batch, operation, command)
+		return s.applyCall(batch, operation, command)
+	}
+	return s.applyOperation(batch, operation, command)
+}
+
+func (s *Machine) applyOperation(batch journal.Batch, operation *operation, command *metadata.Command) (metadata.Status, error) {
+	if command.Conditions.HasFingerprint() {
+		if status, err := checkFingerprints(batch, command); err != nil || status != metadata.Status_STATUS_OK {
+			return status, err
+		}
 	}
 	return operation.apply(s, batch, command)
 }
@@ -182,6 +201,12 @@ func InspectBatch(encoded []byte) (summary BatchSummary, err error) {
 		summary.MinProtocolVersion = max(summary.MinProtocolVersion, operation.minProtocolVersion, command.ProtocolVersion)
 		if len(command.Conditions.GetRequestId()) > 0 {
 			summary.MinProtocolVersion = max(summary.MinProtocolVersion, topology.FeatureRequestIDs.GetVersion())
+		}
+		if command.Conditions.GetStoresResult() {
+			summary.MinProtocolVersion = max(summary.MinProtocolVersion, topology.FeatureCallResults.GetVersion())
+		}
+		if command.Conditions.HasFingerprint() {
+			summary.MinProtocolVersion = max(summary.MinProtocolVersion, topology.FeatureVersionConditions.GetVersion())
 		}
 		if command.Versioning != metadata.Versioning_VERSIONING_UNSPECIFIED || len(command.VersionId) > 0 {
 			summary.MinProtocolVersion = max(summary.MinProtocolVersion, topology.FeatureVersioning.GetVersion())

@@ -56,8 +56,7 @@ func (s *Machine) Read(reader journal.Reader, request *metadata.ReadRequest) (*m
 	case metadata.Query_QUERY_OBJECT:
 		return readObject(reader, request)
 	case metadata.Query_QUERY_REQUEST_RESULT:
-		result, err := findRequestResult(reader, request.Key, request.RequestId)
-		return &metadata.ReadResponse{Completed: result}, err
+		return readCallResult(reader, request)
 	case metadata.Query_QUERY_LAYOUT:
 		return readLayout(reader, request)
 	case metadata.Query_QUERY_OBJECT_PAGE:

@@ -23,6 +23,7 @@ var rowTypesByTable = map[journal.Table][]proto.Message{
 	metadata.AttachmentTable: {&extent.Sample{}},
 	metadata.VersionTable:    {&metadata.Object{}},
 	metadata.ContentTable:    {&metadata.Part{}},
+	metadata.CallTable:       {&metadata.CallResult{}},
 }
 
 func getMessageName(message any) protoreflect.FullName {
@@ -65,8 +66,8 @@ func TestEveryRowTypeThatCanHoldSegmentsIsRegistered(t *testing.T) {
 				expected = append(expected, getMessageName(rowType))
 			}
 		}
-		if table == metadata.VersionTable {
-			continue // versionModel.check requires that its rows have no segment.
+		if table == metadata.VersionTable || table == metadata.CallTable {
+			continue // versionModel.check and TestCallResultReferencesNoBytes require that their rows have no segment.
 		}
 		for _, registered := range slices.Concat(scannedTables, []referenceTable{layoutReferences}) {
 			if registered.table == table {

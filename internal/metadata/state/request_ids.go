@@ -8,10 +8,11 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
+
+// This file has the rules of protocol version 4, which apply until every node is upgraded, and to old logs. calls.go replaces them.
 
 // minRequestResults is the number of latest results that an eviction keeps. It takes place at twice that number.
 // Replicas must agree on the value, so changing it needs a new protocol version.
@@ -49,7 +50,8 @@ func loadRequestLog(reader localReader) (requestLog, error) {
 
 // findRequestResult returns the version that the request stored, which is empty for a deletion, or nil if the shard
 // knows of no success. The record of a current version keeps the ID after the log has evicted it.
-func findRequestResult(reader journal.Reader, key, requestID []byte) (*metadata.Object, error) {
+// callID may be nil.
+func findRequestResult(reader journal.Reader, key, requestID, callID []byte) (*metadata.Object, error) {
 	current, err := getRecord[metadata.Object](reader, metadata.MainTable, key)
 	if err != nil {
 		return nil, err
@@ -65,7 +67,7 @@ func findRequestResult(reader journal.Reader, key, requestID []byte) (*metadata.
 			return result, err
 		}
 	}
-	if current != nil && bytes.Equal(current.RequestId, requestID) {
+	if current != nil && (bytes.Equal(current.RequestId, requestID) || len(callID) > 0 && bytes.Equal(current.RequestId, callID)) {
 		return summarizeResult(current, requestID), nil
 	}
 	return nil, nil
@@ -86,18 +88,15 @@ func summarizeResult(version *metadata.Object, requestID []byte) *metadata.Objec
 // applyRequest applies a command with a request ID, unless it is the retry of a request that has succeeded.
 func (s *Machine) applyRequest(batch journal.Batch, operation *operation, command *metadata.Command) (metadata.Status, error) {
 	requestID := command.Conditions.RequestId
-	if command.Conditions.IsRetry || failpoint.IsEnabled("deduplicate-first-attempt") {
-		if result, err := findRequestResult(batch, command.Key, requestID); err != nil || result != nil {
+	if command.Conditions.IsRetry {
+		if result, err := findRequestResult(batch, command.Key, requestID, nil); err != nil || result != nil {
 			return metadata.Status_STATUS_OK, err
 		}
 	}
-	if status, err := operation.apply(s, batch, command); err != nil || status != metadata.Status_STATUS_OK {
+	if status, err := s.applyOperation(batch, operation, command); err != nil || status != metadata.Status_STATUS_OK {
 		return status, err
 	}
-	version, err := getRecord[metadata.Object](batch, metadata.MainTable, command.Key)
-	if err == nil && version == nil && s.keepsVersions(command) {
-		version, err = findCurrentMarker(batch, command.Key)
-	}
+	version, err := s.findAddedVersion(batch, command)
 	if err != nil {
 		return 0, err
 	}

@@ -79,6 +79,27 @@ func findSelectedObject(reader journal.Reader, command *metadata.Command) (*meta
 	return version, err
 }
 
+// checkFingerprints decides the conditions on versions. A shard accepts command.Versioning only while it is current (I13).
+func checkFingerprints(reader journal.Reader, command *metadata.Command) (metadata.Status, error) {
+	conditions := command.Conditions
+	if conditions.NewestFingerprint != "" {
+		if command.Versioning != metadata.Versioning_VERSIONING_ENABLED {
+			return metadata.Status_STATUS_VERSIONING_NOT_ENABLED, nil
+		}
+		newest, err := findNewestVersion(reader, command.Key)
+		if err != nil || newest == nil || newest.ComputeFingerprint() != conditions.NewestFingerprint {
+			return metadata.Status_STATUS_PRECONDITION_FAILED, err
+		}
+	}
+	if conditions.SourceFingerprint != "" {
+		source, err := findVersion(reader, command.Key, conditions.SourceVersionId)
+		if err != nil || source == nil || source.ComputeFingerprint() != conditions.SourceFingerprint {
+			return metadata.Status_STATUS_OBJECT_REPLACED, err
+		}
+	}
+	return metadata.Status_STATUS_OK, nil
+}
+
 // writeVersionRow stores version in the row that its fields select.
 func writeVersionRow(batch journal.Batch, objectKey []byte, version *metadata.Object) error {
 	table, rowKey := metadata.MainTable, objectKey

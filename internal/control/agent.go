@@ -35,6 +35,9 @@ type Agent struct {
 	// clusterLoad is the last HeartbeatResponse.ClusterLoad.
 	clusterLoad atomic.Uint64
 
+	// nextMergeRequest is the earliest time at which the resizer asks for a merge after a refusal.
+	nextMergeRequest time.Time
+
 	mutex      sync.Mutex
 	busyShards map[topology.ShardID]bool
 	// shardLoads has ShardReport.Load of the shards that the node leads.
@@ -64,6 +67,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	var livenessVersion uint64
 	var acknowledgedReports shardReports
 	var revocations revocationReporter
+	var backoff leaderBackoff
 	// lastContact is when the node sent its last accepted heartbeat, or 0.
 	var lastContact clock.Instant
 	isInContact, timeouts := true, heldTimeouts{}
@@ -85,7 +89,9 @@ func (a *Agent) Run(ctx context.Context) error {
 			request.DivergedShards = append(request.DivergedShards, store.ListDivergedShards()...)
 			request.BlockedShards = store.ListBlockedShards(baseMap.Shards)
 			request.TimedOutStores = timeouts.listUnheldStores(store.GetTimedOutStores(), baseMap)
+			backoff.recordHandover(store.GetLastHandoverTime())
 		}
+		backoff.describeTo(request, a.config.Clock.Now())
 		request.WallUnixMilliseconds = a.config.Clock.Wall().UnixMilli()
 		requested := a.config.Clock.Now()
 		response, err := a.client.sendHeartbeat(ctx, request)

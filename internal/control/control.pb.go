@@ -254,7 +254,7 @@ type ShardReport struct {
 	SizeBytes  uint64   `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// The leader is executing a ShardAction.
 	IsBusy bool `protobuf:"varint,5,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
-	// Key accesses a second. It is 1 for a cold shard, and 0 until the leader has measured it.
+	// Key accesses a second. It is 1 for an idle shard, and 0 until the leader has measured it.
 	Load uint32 `protobuf:"varint,7,opt,name=load,proto3" json:"load,omitempty"`
 	// The followers that would hand over leadership again, because they are much slower than the others.
 	SlowVoters    []uint64 `protobuf:"varint,15,rep,packed,name=slow_voters,json=slowVoters,proto3" json:"slow_voters,omitempty"`
@@ -475,6 +475,9 @@ type HeartbeatRequest struct {
 	TimedOutStores []uint64 `protobuf:"varint,61,rep,packed,name=timed_out_stores,json=timedOutStores,proto3" json:"timed_out_stores,omitempty"`
 	// Like diverged_shards, for the stores that a forced recovery has excluded. The sender can hold voters of these shards.
 	ExcludedDivergedShards []uint64 `protobuf:"varint,62,rep,packed,name=excluded_diverged_shards,json=excludedDivergedShards,proto3" json:"excluded_diverged_shards,omitempty"`
+	// The sender has recently handed over a shard as a slow leader, so balancing gives it no leadership of these shards.
+	DeclinesHotShards  bool `protobuf:"varint,80,opt,name=declines_hot_shards,json=declinesHotShards,proto3" json:"declines_hot_shards,omitempty"`
+	DeclinesColdShards bool `protobuf:"varint,81,opt,name=declines_cold_shards,json=declinesColdShards,proto3" json:"declines_cold_shards,omitempty"`
 	// Always set, because release 0.3 sends no MapOffer otherwise.
 	AcceptsPages  bool `protobuf:"varint,30,opt,name=accepts_pages,json=acceptsPages,proto3" json:"accepts_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -670,6 +673,20 @@ func (x *HeartbeatRequest) GetExcludedDivergedShards() []uint64 {
 		return x.ExcludedDivergedShards
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetDeclinesHotShards() bool {
+	if x != nil {
+		return x.DeclinesHotShards
+	}
+	return false
+}
+
+func (x *HeartbeatRequest) GetDeclinesColdShards() bool {
+	if x != nil {
+		return x.DeclinesColdShards
+	}
+	return false
 }
 
 func (x *HeartbeatRequest) GetAcceptsPages() bool {
@@ -1796,6 +1813,104 @@ func (x *ChangeResponse) GetOutcome() *Outcome {
 	return nil
 }
 
+// ResizeRequest asks for a share of the controller's budget.
+type ResizeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of parts of a split, or 0 for a merge.
+	PartCount     uint32 `protobuf:"varint,1,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResizeRequest) Reset() {
+	*x = ResizeRequest{}
+	mi := &file_internal_control_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResizeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResizeRequest) ProtoMessage() {}
+
+func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResizeRequest.ProtoReflect.Descriptor instead.
+func (*ResizeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_control_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ResizeRequest) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+type ResizeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Outcome       *Outcome               `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	IsAdmitted    bool                   `protobuf:"varint,2,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResizeResponse) Reset() {
+	*x = ResizeResponse{}
+	mi := &file_internal_control_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResizeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResizeResponse) ProtoMessage() {}
+
+func (x *ResizeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResizeResponse.ProtoReflect.Descriptor instead.
+func (*ResizeResponse) Descriptor() ([]byte, []int) {
+	return file_internal_control_control_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ResizeResponse) GetOutcome() *Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
+func (x *ResizeResponse) GetIsAdmitted() bool {
+	if x != nil {
+		return x.IsAdmitted
+	}
+	return false
+}
+
 type ReportsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Always set, because release 0.3 sends no MapOffer otherwise.
@@ -1808,7 +1923,7 @@ type ReportsRequest struct {
 
 func (x *ReportsRequest) Reset() {
 	*x = ReportsRequest{}
-	mi := &file_internal_control_control_proto_msgTypes[18]
+	mi := &file_internal_control_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1935,7 @@ func (x *ReportsRequest) String() string {
 func (*ReportsRequest) ProtoMessage() {}
 
 func (x *ReportsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[18]
+	mi := &file_internal_control_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1948,7 @@ func (x *ReportsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsRequest.ProtoReflect.Descriptor instead.
 func (*ReportsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReportsRequest) GetAcceptsPages() bool {
@@ -1867,7 +1982,7 @@ type ReportsResponse struct {
 
 func (x *ReportsResponse) Reset() {
 	*x = ReportsResponse{}
-	mi := &file_internal_control_control_proto_msgTypes[19]
+	mi := &file_internal_control_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1994,7 @@ func (x *ReportsResponse) String() string {
 func (*ReportsResponse) ProtoMessage() {}
 
 func (x *ReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[19]
+	mi := &file_internal_control_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +2007,7 @@ func (x *ReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsResponse.ProtoReflect.Descriptor instead.
 func (*ReportsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReportsResponse) GetOutcome() *Outcome {
@@ -1957,7 +2072,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_internal_control_control_proto_msgTypes[20]
+	mi := &file_internal_control_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2084,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[20]
+	mi := &file_internal_control_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2097,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Traffic) GetRequests() float64 {
@@ -2060,7 +2175,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_internal_control_control_proto_msgTypes[21]
+	mi := &file_internal_control_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2187,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[21]
+	mi := &file_internal_control_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2200,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LatencyHistogram) GetOperation() string {
@@ -2159,7 +2274,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\ftarget_store\x18\x04 \x01(\x04R\vtargetStore\x12\x1f\n" +
 	"\vis_addition\x18\x05 \x01(\bR\n" +
 	"isAddition\x12<\n" +
-	"\fnext_actions\x18\x06 \x03(\v2\x19.tyto.control.ShardActionR\vnextActions\"\x85\b\n" +
+	"\fnext_actions\x18\x06 \x03(\v2\x19.tyto.control.ShardActionR\vnextActions\"\xe7\b\n" +
 	"\x10HeartbeatRequest\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.tyto.control.RegistrationR\fregistration\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -2188,7 +2303,9 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x10revocation_floor\x18G \x01(\x04R\x0frevocationFloor\x12.\n" +
 	"\x13resolved_hold_epoch\x18< \x01(\rR\x11resolvedHoldEpoch\x12(\n" +
 	"\x10timed_out_stores\x18= \x03(\x04R\x0etimedOutStores\x128\n" +
-	"\x18excluded_diverged_shards\x18> \x03(\x04R\x16excludedDivergedShards\x12#\n" +
+	"\x18excluded_diverged_shards\x18> \x03(\x04R\x16excludedDivergedShards\x12.\n" +
+	"\x13declines_hot_shards\x18P \x01(\bR\x11declinesHotShards\x120\n" +
+	"\x14declines_cold_shards\x18Q \x01(\bR\x12declinesColdShards\x12#\n" +
 	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\x86\x01\n" +
 	"\aOutcome\x12%\n" +
 	"\x0enot_controller\x18\x01 \x01(\bR\rnotController\x12\x18\n" +
@@ -2281,7 +2398,14 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x1dassumes_removed_nodes_stopped\x18\x06 \x01(\bR\x1aassumesRemovedNodesStoppedB\b\n" +
 	"\x06change\"A\n" +
 	"\x0eChangeResponse\x12/\n" +
-	"\aoutcome\x18\x01 \x01(\v2\x15.tyto.control.OutcomeR\aoutcome\"T\n" +
+	"\aoutcome\x18\x01 \x01(\v2\x15.tyto.control.OutcomeR\aoutcome\".\n" +
+	"\rResizeRequest\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\x01 \x01(\rR\tpartCount\"b\n" +
+	"\x0eResizeResponse\x12/\n" +
+	"\aoutcome\x18\x01 \x01(\v2\x15.tyto.control.OutcomeR\aoutcome\x12\x1f\n" +
+	"\vis_admitted\x18\x02 \x01(\bR\n" +
+	"isAdmitted\"T\n" +
 	"\x0eReportsRequest\x12#\n" +
 	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\x12\x1d\n" +
 	"\n" +
@@ -2327,7 +2451,7 @@ func file_internal_control_control_proto_rawDescGZIP() []byte {
 	return file_internal_control_control_proto_rawDescData
 }
 
-var file_internal_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_control_control_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: tyto.control.Registration
 	(*DiskReport)(nil),           // 1: tyto.control.DiskReport
@@ -2347,56 +2471,59 @@ var file_internal_control_control_proto_goTypes = []any{
 	(*DiscoveryResponse)(nil),    // 15: tyto.control.DiscoveryResponse
 	(*ChangeRequest)(nil),        // 16: tyto.control.ChangeRequest
 	(*ChangeResponse)(nil),       // 17: tyto.control.ChangeResponse
-	(*ReportsRequest)(nil),       // 18: tyto.control.ReportsRequest
-	(*ReportsResponse)(nil),      // 19: tyto.control.ReportsResponse
-	(*Traffic)(nil),              // 20: tyto.control.Traffic
-	(*LatencyHistogram)(nil),     // 21: tyto.control.LatencyHistogram
-	nil,                          // 22: tyto.control.DiscoveryResponse.AddressesEntry
-	nil,                          // 23: tyto.control.ReportsResponse.HeartbeatsEntry
-	(topology.DiskState)(0),      // 24: tyto.topology.DiskState
-	(*topology.Shard)(nil),       // 25: tyto.topology.Shard
-	(*topology.Map)(nil),         // 26: tyto.topology.Map
-	(*topology.MapDelta)(nil),    // 27: tyto.topology.MapDelta
-	(*topology.Liveness)(nil),    // 28: tyto.topology.Liveness
-	(*topology.MapManifest)(nil), // 29: tyto.topology.MapManifest
-	(*topology.AccessKey)(nil),   // 30: tyto.topology.AccessKey
+	(*ResizeRequest)(nil),        // 18: tyto.control.ResizeRequest
+	(*ResizeResponse)(nil),       // 19: tyto.control.ResizeResponse
+	(*ReportsRequest)(nil),       // 20: tyto.control.ReportsRequest
+	(*ReportsResponse)(nil),      // 21: tyto.control.ReportsResponse
+	(*Traffic)(nil),              // 22: tyto.control.Traffic
+	(*LatencyHistogram)(nil),     // 23: tyto.control.LatencyHistogram
+	nil,                          // 24: tyto.control.DiscoveryResponse.AddressesEntry
+	nil,                          // 25: tyto.control.ReportsResponse.HeartbeatsEntry
+	(topology.DiskState)(0),      // 26: tyto.topology.DiskState
+	(*topology.Shard)(nil),       // 27: tyto.topology.Shard
+	(*topology.Map)(nil),         // 28: tyto.topology.Map
+	(*topology.MapDelta)(nil),    // 29: tyto.topology.MapDelta
+	(*topology.Liveness)(nil),    // 30: tyto.topology.Liveness
+	(*topology.MapManifest)(nil), // 31: tyto.topology.MapManifest
+	(*topology.AccessKey)(nil),   // 32: tyto.topology.AccessKey
 }
 var file_internal_control_control_proto_depIdxs = []int32{
 	1,  // 0: tyto.control.Registration.disks:type_name -> tyto.control.DiskReport
-	24, // 1: tyto.control.DiskReport.state:type_name -> tyto.topology.DiskState
-	25, // 2: tyto.control.ShardReport.shard:type_name -> tyto.topology.Shard
+	26, // 1: tyto.control.DiskReport.state:type_name -> tyto.topology.DiskState
+	27, // 2: tyto.control.ShardReport.shard:type_name -> tyto.topology.Shard
 	3,  // 3: tyto.control.ShardAction.next_actions:type_name -> tyto.control.ShardAction
 	0,  // 4: tyto.control.HeartbeatRequest.registration:type_name -> tyto.control.Registration
 	2,  // 5: tyto.control.HeartbeatRequest.shards:type_name -> tyto.control.ShardReport
 	5,  // 6: tyto.control.HeartbeatResponse.outcome:type_name -> tyto.control.Outcome
-	26, // 7: tyto.control.HeartbeatResponse.map:type_name -> tyto.topology.Map
-	27, // 8: tyto.control.HeartbeatResponse.map_delta:type_name -> tyto.topology.MapDelta
-	28, // 9: tyto.control.HeartbeatResponse.liveness:type_name -> tyto.topology.Liveness
+	28, // 7: tyto.control.HeartbeatResponse.map:type_name -> tyto.topology.Map
+	29, // 8: tyto.control.HeartbeatResponse.map_delta:type_name -> tyto.topology.MapDelta
+	30, // 9: tyto.control.HeartbeatResponse.liveness:type_name -> tyto.topology.Liveness
 	3,  // 10: tyto.control.HeartbeatResponse.actions:type_name -> tyto.control.ShardAction
 	7,  // 11: tyto.control.HeartbeatResponse.map_offer:type_name -> tyto.control.MapOffer
-	29, // 12: tyto.control.MapOffer.manifest:type_name -> tyto.topology.MapManifest
-	26, // 13: tyto.control.MapPageResponse.page:type_name -> tyto.topology.Map
-	29, // 14: tyto.control.MapPageResponse.manifest:type_name -> tyto.topology.MapManifest
+	31, // 12: tyto.control.MapOffer.manifest:type_name -> tyto.topology.MapManifest
+	28, // 13: tyto.control.MapPageResponse.page:type_name -> tyto.topology.Map
+	31, // 14: tyto.control.MapPageResponse.manifest:type_name -> tyto.topology.MapManifest
 	0,  // 15: tyto.control.JoinRequest.registration:type_name -> tyto.control.Registration
-	26, // 16: tyto.control.JoinResponse.map:type_name -> tyto.topology.Map
+	28, // 16: tyto.control.JoinResponse.map:type_name -> tyto.topology.Map
 	7,  // 17: tyto.control.JoinResponse.map_offer:type_name -> tyto.control.MapOffer
-	26, // 18: tyto.control.DiscoveryResponse.map:type_name -> tyto.topology.Map
-	22, // 19: tyto.control.DiscoveryResponse.addresses:type_name -> tyto.control.DiscoveryResponse.AddressesEntry
+	28, // 18: tyto.control.DiscoveryResponse.map:type_name -> tyto.topology.Map
+	24, // 19: tyto.control.DiscoveryResponse.addresses:type_name -> tyto.control.DiscoveryResponse.AddressesEntry
 	7,  // 20: tyto.control.DiscoveryResponse.map_offer:type_name -> tyto.control.MapOffer
-	30, // 21: tyto.control.ChangeRequest.add_access_key:type_name -> tyto.topology.AccessKey
-	30, // 22: tyto.control.ChangeRequest.set_grants:type_name -> tyto.topology.AccessKey
+	32, // 21: tyto.control.ChangeRequest.add_access_key:type_name -> tyto.topology.AccessKey
+	32, // 22: tyto.control.ChangeRequest.set_grants:type_name -> tyto.topology.AccessKey
 	5,  // 23: tyto.control.ChangeResponse.outcome:type_name -> tyto.control.Outcome
-	5,  // 24: tyto.control.ReportsResponse.outcome:type_name -> tyto.control.Outcome
-	26, // 25: tyto.control.ReportsResponse.map:type_name -> tyto.topology.Map
-	23, // 26: tyto.control.ReportsResponse.heartbeats:type_name -> tyto.control.ReportsResponse.HeartbeatsEntry
-	7,  // 27: tyto.control.ReportsResponse.map_offer:type_name -> tyto.control.MapOffer
-	21, // 28: tyto.control.Traffic.latencies:type_name -> tyto.control.LatencyHistogram
-	4,  // 29: tyto.control.ReportsResponse.HeartbeatsEntry.value:type_name -> tyto.control.HeartbeatRequest
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	5,  // 24: tyto.control.ResizeResponse.outcome:type_name -> tyto.control.Outcome
+	5,  // 25: tyto.control.ReportsResponse.outcome:type_name -> tyto.control.Outcome
+	28, // 26: tyto.control.ReportsResponse.map:type_name -> tyto.topology.Map
+	25, // 27: tyto.control.ReportsResponse.heartbeats:type_name -> tyto.control.ReportsResponse.HeartbeatsEntry
+	7,  // 28: tyto.control.ReportsResponse.map_offer:type_name -> tyto.control.MapOffer
+	23, // 29: tyto.control.Traffic.latencies:type_name -> tyto.control.LatencyHistogram
+	4,  // 30: tyto.control.ReportsResponse.HeartbeatsEntry.value:type_name -> tyto.control.HeartbeatRequest
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_control_proto_init() }
@@ -2420,7 +2547,7 @@ func file_internal_control_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_control_proto_rawDesc), len(file_internal_control_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -57,6 +57,8 @@ type Config struct {
 	MasterKeys *encryption.Keyring
 	// ListUsedMasterKeys returns the sorted IDs of the keys that records are known to need. It makes no call.
 	ListUsedMasterKeys func() []uint64
+	// SplitLoad is ResizeConfig.SplitLoad.
+	SplitLoad float64
 }
 
 // Controller does nothing unless the local replica leads the root shard. It changes the map only by
@@ -89,6 +91,7 @@ func NewController(config Config) *Controller {
 		response.Map, response.MapOffer = offerMap(config.Transport, config.View, response.Map)
 		return response, nil
 	})
+	resizeMethod.Handle(config.Transport, controller.handleResize)
 	return controller
 }
 
@@ -120,7 +123,7 @@ func (c *Controller) Run(ctx context.Context) {
 			c.observations.recentMaps.add(snapshot.Map)
 			c.observations.refreshLiveness(snapshot, now)
 			c.observations.majorityTime = c.observations.computeMajorityTime(snapshot, now)
-			c.observations.planActions(snapshot, now, c.config.VoterGracePeriod)
+			c.observations.planActions(snapshot, now, &c.config)
 			changes = c.observations.collectChanges(snapshot, now, now.Sub(epochStart), c.config.EpochInterval)
 			// Processes that each run for less than an epoch add up their times in the map.
 			if age, interval := now.Sub(epochStart), c.config.EpochInterval; now.Sub(start) < interval && age-storedAge > interval/epochAgeResolution {

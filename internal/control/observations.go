@@ -27,6 +27,7 @@ type observedNode struct {
 	upSince   clock.Instant
 	// isInherited is true if the node was up for the previous controller, and has not been down or restarted since.
 	isInherited bool
+	stolenShare medianFilter
 }
 
 // observations is the controller's volatile state for one term. It does no I/O.
@@ -41,7 +42,8 @@ type observations struct {
 	// actions are delivered with the next heartbeat of each node.
 	actions map[topology.NodeID][]*ShardAction
 
-	loads loadEstimates
+	loads  loadEstimates
+	budget changeBudget
 	// sequences is planner.sequences.
 	sequences map[topology.ShardID]*ShardAction
 
@@ -66,6 +68,7 @@ func newObservations(term uint64, view *topology.View, now clock.Instant) *obser
 	for _, node := range view.Snapshot().Nodes {
 		observed.nodes[node.Id] = observedNode{lastSeen: now.Add(-view.GetDowntime(node.Id)), isInherited: true}
 	}
+	observed.budget.refill(countStoreNodes(view.Snapshot()), true)
 	return observed
 }
 
@@ -87,10 +90,10 @@ func (o *observations) getDowntime(id topology.NodeID, now clock.Instant) time.D
 }
 
 // isStable reports whether balancing may give work to a node. Hot shards do not wait for stableThreshold after a mere
-// change of the controller, which balancing itself can cause.
+// change of the controller.
 func (o *observations) isStable(id topology.NodeID, now clock.Instant) bool {
 	heartbeat, node := o.getHeartbeat(id, now), o.nodes[id]
-	return heartbeat != nil && !heartbeat.IsStopping && (now.Sub(node.upSince) > stableThreshold || node.isInherited && len(o.loads.hotShards) > 0)
+	return heartbeat != nil && !heartbeat.IsStopping && (now.Sub(node.upSince) > stableThreshold || node.isInherited && o.loads.isUnderLoad())
 }
 
 // getHeartbeat returns the last heartbeat of a node that is up, or nil.
@@ -146,25 +149,32 @@ func (o *observations) refreshLiveness(snapshot *topology.Snapshot, now clock.In
 	o.liveness.update(downMilliseconds, o.ledShards.leaders, haveReportsChanged)
 }
 
-func (o *observations) planActions(snapshot *topology.Snapshot, now clock.Instant, voterGracePeriod time.Duration) {
+func (o *observations) planActions(snapshot *topology.Snapshot, now clock.Instant, config *Config) {
 	if now.Sub(o.lastPlan) < settleTime {
 		return
 	}
-	plan := &planner{snapshot: snapshot, voterGracePeriod: voterGracePeriod, sequences: o.sequences, conditions: map[topology.NodeID]nodeCondition{}}
+	plan := &planner{snapshot: snapshot, voterGracePeriod: config.VoterGracePeriod, sequences: o.sequences, conditions: map[topology.NodeID]nodeCondition{}}
 	plan.shards = slices.Collect(maps.Values(o.ledShards.shards))
-	o.loads.updateLoads(plan.shards)
-	for id := range o.nodes {
+	plan.hotLoad = getHotLoad(config.SplitLoad)
+	o.loads.updateLoads(plan.shards, snapshot.Shards, plan.hotLoad)
+	o.budget.refill(countStoreNodes(snapshot), o.loads.isUnderLoad())
+	plan.unreportedLoads, plan.budget = o.loads.shards, o.budget
+	for id, node := range o.nodes {
 		heartbeat := o.getHeartbeat(id, now)
+		node.stolenShare.addSample(float64(heartbeat.GetStolenCpuShare()), minStolenShareChange)
+		o.nodes[id] = node
 		plan.conditions[id] = nodeCondition{
-			downtime:         o.getDowntime(id, now),
-			isStable:         o.isStable(id, now),
-			stolenCPUShare:   float64(heartbeat.GetStolenCpuShare()),
-			unreachableNodes: heartbeat.GetUnreachableNodes(),
-			divergedShards:   slices.Concat(heartbeat.GetDivergedShards(), heartbeat.GetBlockedShards()),
+			downtime:           o.getDowntime(id, now),
+			isStable:           o.isStable(id, now),
+			stolenCPUShare:     node.stolenShare.value,
+			declinesHotShards:  heartbeat.GetDeclinesHotShards(),
+			declinesColdShards: heartbeat.GetDeclinesColdShards(),
+			unreachableNodes:   heartbeat.GetUnreachableNodes(),
+			divergedShards:     slices.Concat(heartbeat.GetDivergedShards(), heartbeat.GetBlockedShards()),
 		}
 	}
 	o.actions, o.lastPlan = plan.planActions(), now
-	o.sequences = plan.sequences
+	o.sequences, o.budget = plan.sequences, plan.budget
 }
 
 func (o *observations) collectChanges(snapshot *topology.Snapshot, now clock.Instant, epochAge, epochInterval time.Duration) mapChanges {

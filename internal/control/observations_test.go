@@ -21,7 +21,7 @@ func TestNewControllerBalancesHotShardsAtOnceAmongTheNodesThatStayedUp(t *testin
 	}
 	observed.recordHeartbeat(restarted, &HeartbeatRequest{Registration: &Registration{Incarnation: 2}}, now)
 	require.False(t, observed.isStable(stayedUp, now))
-	observed.loads.updateLoads([]LedShard{{Report: &ShardReport{Shard: &topology.Shard{Id: 2}, Load: hotLoad}}})
+	observed.loads.updateLoads([]LedShard{{Report: &ShardReport{Shard: &topology.Shard{Id: 2}, Load: minHotLoad}}}, nil, minHotLoad)
 	for _, id := range ids {
 		require.Equal(t, id == stayedUp, observed.isStable(id, now), "node %d", id)
 	}

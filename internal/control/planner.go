@@ -6,15 +6,8 @@ import (
 	"sort"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/topology"
-)
-
-const (
-	// nodesPerMove bounds the share of the nodes that balancing disturbs at once.
-	nodesPerMove = 6
-	// The voter move of a shard above smallShardBytes counts as largeMoveCost other moves.
-	smallShardBytes = 32 << 20
-	largeMoveCost   = 3
 )
 
 // nodeCondition is what the planner knows of a node beyond the map.
@@ -23,8 +16,10 @@ type nodeCondition struct {
 	downtime time.Duration
 	// isStable is true for a node that has been up long enough to be given optional work.
 	isStable bool
-	// stolenCPUShare is HeartbeatRequest.StolenCpuShare.
+	// stolenCPUShare is HeartbeatRequest.StolenCpuShare, filtered.
 	stolenCPUShare float64
+	// declinesHotShards and declinesColdShards are those of HeartbeatRequest.
+	declinesHotShards, declinesColdShards bool
 	// unreachableNodes are the nodes that this one cannot dial.
 	unreachableNodes []topology.NodeID
 	// divergedShards are the shards of which the node accepts no entry and no snapshot.
@@ -35,8 +30,28 @@ type nodeCondition struct {
 type LedShard struct {
 	Report *ShardReport
 	Leader topology.NodeID
-	// load is the smoothed load of a hot shard, and 0 for a cold one.
+	// load is the filtered ShardReport.Load.
 	load float64
+	// isHot is true if that load is worth a move.
+	isHot bool
+	// isSettled is true if the shard has been placed for its load, which has since been constant or has ended.
+	isSettled bool
+}
+
+// getMoveOrder ranks the hot shards first: those whose load has changed, then the settled ones, each from the hottest.
+// The cold ones follow from the cheapest to move. A new leader of the extent table starts its scans again.
+func (s LedShard) getMoveOrder() (class int, key float64) {
+	switch {
+	case s.isHot && !s.isSettled:
+		return 0, -s.load
+	case s.isHot:
+		return 1, -s.load
+	case s.Report.Shard.Id == topology.RootShardID:
+		return 4, s.load
+	case keys.GetExtentSpan().Contains(s.Report.Shard.StartKey):
+		return 3, s.load
+	}
+	return 2, s.load
 }
 
 func (s LedShard) getVoterMoveCost() int {
@@ -55,20 +70,31 @@ type planner struct {
 	voterGracePeriod time.Duration
 	// sequences has the actions with next actions that earlier plans have started. planActions updates it.
 	sequences map[topology.ShardID]*ShardAction
+	// unreportedLoads has the loads of the shards that are missing from shards. It may have others too.
+	unreportedLoads map[topology.ShardID]shardLoad
+	// hotLoad is the result of getHotLoad.
+	hotLoad float64
+	// budget has been refilled for this plan. planActions leaves the rest to splits and merges.
+	budget changeBudget
 
 	voters, leaders roleWeights
 	// medianStolenShare is over the stable nodes.
 	medianStolenShare float64
+	// decliningNodeCount counts the nodes with declinesHotShards.
+	decliningNodeCount, storeNodeCount int
+	// learnerCounts has the number of snapshots that each node is receiving, or is about to.
+	learnerCounts map[topology.NodeID]int
 }
 
-// planActions returns the next action of each shard that needs one, by the node that leads it.
-// Lost voters are replaced in all shards at once. Balancing adds moves, those of the hottest shards first, only
-// while they cost less than one large move for every nodesPerMove nodes. The weights include the planned moves.
-func (p *planner) planActions() map[topology.NodeID][]*ShardAction {
-	slices.SortFunc(p.shards, func(left, right LedShard) int {
-		return cmp.Or(cmp.Compare(right.load, left.load), cmp.Compare(left.Report.Shard.Id, right.Report.Shard.Id))
-	})
-	p.voters, p.leaders, p.medianStolenShare = roleWeights{}, roleWeights{}, p.findMedianStolenShare()
+// sumWeights describes the cluster before the plan.
+func (p *planner) sumWeights() {
+	p.voters, p.leaders, p.learnerCounts = roleWeights{}, roleWeights{}, map[topology.NodeID]int{}
+	p.medianStolenShare, p.storeNodeCount = p.findMedianStolenShare(), countStoreNodes(p.snapshot)
+	for _, condition := range p.conditions {
+		if condition.declinesHotShards {
+			p.decliningNodeCount++
+		}
+	}
 	reportedShards := make(map[topology.ShardID]bool, len(p.shards))
 	for _, shard := range p.shards {
 		reportedShards[shard.Report.Shard.Id] = true
@@ -76,17 +102,30 @@ func (p *planner) planActions() map[topology.NodeID][]*ShardAction {
 		for _, voter := range slices.Concat(shard.Report.Shard.Voters, shard.Report.Shard.Learners) {
 			p.voters.addShard(topology.GetStoreNode(voter), shard, 1)
 		}
+		if shard.Report.IsBusy && len(shard.Report.Shard.Learners) > 0 {
+			p.learnerCounts[topology.GetStoreNode(shard.Report.Shard.Learners[0])]++
+		}
 	}
 	for _, listed := range p.snapshot.Shards {
 		if !reportedShards[listed.Id] { // An election must not make the voters appear uneven.
 			for _, voter := range listed.Voters {
-				p.voters.addShard(topology.GetStoreNode(voter), LedShard{}, 1)
+				p.voters.addShard(topology.GetStoreNode(voter), LedShard{load: p.unreportedLoads[listed.Id].value}, 1)
 			}
 		}
 	}
+}
+
+// planActions returns the next action of each shard that needs one, by the node that leads it. Lost voters are replaced
+// in all shards at once. Balancing adds moves while the budget has room. The weights include the planned moves.
+func (p *planner) planActions() map[topology.NodeID][]*ShardAction {
+	slices.SortFunc(p.shards, func(left, right LedShard) int {
+		leftClass, leftKey := left.getMoveOrder()
+		rightClass, rightKey := right.getMoveOrder()
+		return cmp.Or(cmp.Compare(leftClass, rightClass), cmp.Compare(leftKey, rightKey), cmp.Compare(left.Report.Shard.Id, right.Report.Shard.Id))
+	})
+	p.sumWeights()
 	actions := map[topology.NodeID][]*ShardAction{}
 	changingShards := map[topology.ShardID]bool{}
-	budget := largeMoveCost * max(1, countStoreNodes(p.snapshot)/nodesPerMove)
 	addAction := func(shard LedShard, action *ShardAction) {
 		if action == nil {
 			return
@@ -94,7 +133,10 @@ func (p *planner) planActions() map[topology.NodeID][]*ShardAction {
 		action.ShardId, action.Generation = shard.Report.Shard.Id, shard.Report.Shard.Generation
 		actions[shard.Leader] = append(actions[shard.Leader], action)
 		changingShards[action.ShardId] = true
-		budget -= p.countAction(shard, action)
+		p.budget.charge(p.countAction(shard, action), !shard.isHot)
+		if action.ReplacedStore != 0 {
+			p.learnerCounts[topology.GetStoreNode(action.TargetStore)]++
+		}
 		for _, next := range action.NextActions {
 			p.countAction(shard, next)
 			p.sequences[action.ShardId] = action
@@ -104,7 +146,7 @@ func (p *planner) planActions() map[topology.NodeID][]*ShardAction {
 	for _, shard := range p.shards {
 		if shard.Report.IsBusy {
 			changingShards[shard.Report.Shard.Id] = true
-			budget -= shard.getVoterMoveCost()
+			p.budget.charge(shard.getVoterMoveCost(), !shard.isHot)
 		} else {
 			addAction(shard, p.planReplacement(shard))
 		}
@@ -112,16 +154,20 @@ func (p *planner) planActions() map[topology.NodeID][]*ShardAction {
 	leaderSummaries, voterSummaries := p.summarizeWeights(p.leaders, false), p.summarizeWeights(p.voters, true)
 	planMoves := func(shards []LedShard, planMove func(LedShard, weightSummaries) *ShardAction, summaries weightSummaries) {
 		for _, shard := range shards {
-			if budget > 0 && !changingShards[shard.Report.Shard.Id] {
+			if p.budget.hasRoom(!shard.isHot) && !changingShards[shard.Report.Shard.Id] {
 				addAction(shard, planMove(shard, summaries))
 			}
 		}
 	}
-	hotCount := sort.Search(len(p.shards), func(index int) bool { return p.shards[index].load == 0 })
+	hotCount := sort.Search(len(p.shards), func(index int) bool { return !p.shards[index].isHot })
 	planMoves(p.shards[:hotCount], func(shard LedShard, _ weightSummaries) *ShardAction {
 		return p.planSequence(shard, leaderSummaries, voterSummaries)
 	}, nil)
-	for _, shards := range [][]LedShard{p.shards[:hotCount], p.shards[hotCount:]} {
+	hotShards, coldShards := p.shards[:hotCount], p.shards[hotCount:]
+	if p.budget.hasRefusedMerge { // The counts are about to change, and a new leader would wait for the merge delay again.
+		coldShards, p.budget.hasRefusedMerge = nil, false
+	}
+	for _, shards := range [][]LedShard{hotShards, coldShards} {
 		planMoves(shards, p.planLeaderMove, leaderSummaries)
 		planMoves(shards, p.planVoterMove, voterSummaries)
 	}
@@ -247,13 +293,16 @@ func (p *planner) chooseLeader(shard LedShard) *topology.Node {
 	return best
 }
 
+// planLeaderMove leaves the root shard where it is, because a new controller has no estimates.
 func (p *planner) planLeaderMove(shard LedShard, summaries weightSummaries) *ShardAction {
-	weight := p.getSlowdown(shard.Leader, shard) * p.leaders.getWeight(shard.Leader, shard)
-	if !summaries[""].isExcessive(weight, shard) {
+	weight := p.getSlowdown(shard.Leader, shard) * p.leaders.getSourceWeight(shard.Leader, shard)
+	summary := summaries[""]
+	if shard.Report.Shard.Id == topology.RootShardID || !summary.isExcessive(weight, shard) {
 		return nil
 	}
 	target := p.chooseLeader(shard)
-	if target == nil || weight-p.predictLeaderWeight(target.Id, shard) <= shard.getMinImbalance()-shard.getWeight() {
+	if target == nil || p.declinesLeadership(target.Id, shard) || p.leaders.worsensLoads(shard.Leader, target.Id, shard) ||
+		weight-p.predictLeaderWeight(target.Id, shard) <= summary.getMinImbalance(shard)-shard.getWeight() {
 		return nil
 	}
 	return &ShardAction{TargetStore: target.StoreId}
@@ -265,7 +314,7 @@ func (p *planner) mayBalanceVoters(shard LedShard) bool {
 	if len(shard.Report.LiveVoters) >= len(shard.Report.Shard.Voters) {
 		return true
 	}
-	return shard.load > 0 && !slices.ContainsFunc(shard.Report.Shard.Voters, func(voter topology.StoreID) bool {
+	return shard.isHot && !slices.ContainsFunc(shard.Report.Shard.Voters, func(voter topology.StoreID) bool {
 		node := topology.GetStoreNode(voter)
 		condition := p.conditions[node]
 		return !condition.isStable || p.snapshot.FindNode(node).GetStoreId() != voter || slices.Contains(condition.divergedShards, shard.Report.Shard.Id)
@@ -277,18 +326,19 @@ func (p *planner) planVoterMove(shard LedShard, summaries weightSummaries) (acti
 	if !p.mayBalanceVoters(shard) {
 		return nil
 	}
-	bestDifference := shard.getMinImbalance()
+	bestDifference := 0.0
 	for _, voter := range shard.Report.Shard.Voters {
 		source := topology.GetStoreNode(voter)
-		weight := p.voters.getWeight(source, shard)
-		if source == shard.Leader || weight <= bestDifference || !summaries[p.snapshot.FindNode(source).GetZone()].isExcessive(weight, shard) {
+		weight, summary := p.voters.getSourceWeight(source, shard), summaries[p.snapshot.FindNode(source).GetZone()]
+		if source == shard.Leader || weight <= bestDifference || !summary.isExcessive(weight, shard) {
 			continue
 		}
 		target := p.chooseTarget(shard, voter)
-		if target == nil || !p.conditions[target.Id].isStable {
+		if target == nil || !p.conditions[target.Id].isStable || p.voters.worsensLoads(source, target.Id, shard) ||
+			!shard.isHot && p.learnerCounts[target.Id] >= p.budget.learnerLimit {
 			continue
 		}
-		if difference := weight - p.voters.getWeight(target.Id, shard); difference > bestDifference {
+		if difference := weight - p.voters.getWeight(target.Id, shard); difference > max(bestDifference, summary.getMinImbalance(shard)) {
 			action, bestDifference = p.buildReplacement(shard, voter, target), difference
 		}
 	}

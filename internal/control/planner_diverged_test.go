@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 
@@ -23,6 +24,7 @@ func TestPlannerAddsNoVoterOnANodeThatHasDivergedInTheShard(t *testing.T) {
 	}
 	actions := plan.planActions()[leader.Id]
 	require.Len(t, actions, 2)
+	slices.SortFunc(actions, func(left, right *ShardAction) int { return cmp.Compare(left.ShardId, right.ShardId) })
 	require.NotEqual(t, diverged.StoreId, actions[0].TargetStore)
 	require.Equal(t, diverged.StoreId, actions[1].TargetStore)
 }

@@ -47,6 +47,10 @@ func newPlannedCluster(t require.TestingT, nodesPerZone, shardCount int) *planne
 	for index := range shardCount - 1 {
 		splitKeys = append(splitKeys, []byte{byte(index + 1)})
 	}
+	return newPlannedClusterWithKeys(t, nodesPerZone, splitKeys)
+}
+
+func newPlannedClusterWithKeys(t require.TestingT, nodesPerZone int, splitKeys [][]byte) *plannedCluster {
 	clusterMap, err := buildInitialMap(newRegistrations(nodesPerZone, "a", "b", "c"), splitKeys)
 	require.NoError(t, err)
 	cluster := &plannedCluster{t, clusterMap, map[topology.ShardID]topology.NodeID{}, map[topology.NodeID]time.Duration{}, 0, nil, map[topology.ShardID]float64{}}
@@ -66,8 +70,11 @@ func (c *plannedCluster) newPlanner() *planner {
 			node := plan.snapshot.FindNode(topology.GetStoreNode(voter))
 			return c.downtimes[node.GetId()] > 0 || node.GetStoreId() != voter
 		})
-		plan.shards = append(plan.shards, LedShard{Report: &ShardReport{Shard: shard, LiveVoters: live}, Leader: c.leaders[shard.Id], load: c.loads[shard.Id]})
+		plan.shards = append(plan.shards, LedShard{
+			Report: &ShardReport{Shard: shard, LiveVoters: live}, Leader: c.leaders[shard.Id], load: c.loads[shard.Id], isHot: c.loads[shard.Id] > 0,
+		})
 	}
+	plan.budget.refill(len(c.clusterMap.Nodes), false)
 	return plan
 }
 
@@ -260,12 +267,13 @@ func TestLoadEstimateOutlastsALeaderChangeButNotASplit(t *testing.T) {
 	var estimates loadEstimates
 	updateLoad := func(endKey string, load uint32) float64 {
 		shards := []LedShard{{Report: &ShardReport{Shard: &topology.Shard{Id: 2, EndKey: []byte(endKey)}, Load: load}}}
-		estimates.updateLoads(shards)
+		estimates.updateLoads(shards, nil, minHotLoad)
 		return shards[0].load
 	}
 	require.Zero(t, updateLoad("z", 1))
 	require.Equal(t, 8000.0, updateLoad("z", 8000))
 	require.Equal(t, 8000.0, updateLoad("z", 0), "a new leader has no measurement")
+	require.Equal(t, 8000.0, updateLoad("z", 8100))
 	require.Greater(t, updateLoad("z", 1), 6000.0, "the clients pause")
 	require.Equal(t, 1000.0, updateLoad("m", 1000))
 	require.Greater(t, estimates.clusterLoad, 7000.0, "the other parts have no measurement yet")
@@ -284,6 +292,7 @@ func TestShardsWithoutALeaderCountTowardsTheVoters(t *testing.T) {
 				plan.shards = append(plan.shards, LedShard{Report: &ShardReport{Shard: shard, LiveVoters: shard.Voters}, Leader: cluster.leaders[shard.Id]})
 			}
 		}
+		plan.budget.refill(len(cluster.clusterMap.Nodes), false)
 		for _, actions := range plan.planActions() {
 			require.False(t, slices.ContainsFunc(actions, func(action *ShardAction) bool { return action.ReplacedStore != 0 }))
 		}
@@ -315,6 +324,7 @@ func TestBalancingGivesNoLeadershipToASlowVoter(t *testing.T) {
 	for _, shard := range clusterMap.Shards {
 		plan.shards = append(plan.shards, LedShard{Leader: leader, Report: &ShardReport{Shard: shard, LiveVoters: voters, SlowVoters: voters[1:8]}})
 	}
+	plan.budget.refill(len(clusterMap.Nodes), false)
 	actions := plan.planActions()[leader]
 	require.NotEmpty(t, actions)
 	require.Equal(t, voters[8], actions[0].TargetStore)

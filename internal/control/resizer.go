@@ -49,6 +49,8 @@ const (
 	splitPause         = 50 * time.Millisecond
 	// scanLoad is the load of one listing, in accesses of single keys.
 	scanLoad = 15
+	// A load below minHotLoad is reported in multiples of coldLoadResolution, with idleLoad in place of 0.
+	coldLoadResolution, idleLoad = 100, 1
 	// minSplitKeyCount is the number of key accesses in an interval that a split needs if listings make the shard
 	// exceed the split load. A listing may scan both halves, so the splits would otherwise not end.
 	minSplitKeyCount = 64
@@ -128,7 +130,7 @@ type shardHistory struct {
 func (h *shardHistory) hasIntervalEnded(interval time.Duration, splitLoad float64, accessCount uint64, now time.Time) bool {
 	elapsed, minLoad := now.Sub(h.intervalStart), 2*splitLoad
 	if !h.isMeasured {
-		minLoad = min(minLoad, hotLoad)
+		minLoad = min(minLoad, minHotLoad)
 	}
 	return elapsed >= interval || elapsed >= interval/2 && float64(accessCount) >= minLoad*elapsed.Seconds()
 }
@@ -168,16 +170,15 @@ func (h *shardHistory) planResize(config ResizeConfig, snapshot *topology.Snapsh
 			return resize{splitKeys: [][]byte{key}}
 		}
 	case h.coldFor >= config.MergeDelay:
-		h.coldFor = 0
 		return resize{isMergeAttempt: true}
 	}
 	return resize{}
 }
 
-// getReportedLoad returns ShardReport.Load. It is constant for a cold shard, whose report therefore does not change.
+// getReportedLoad returns ShardReport.Load. It is coarse for a cold shard, whose report therefore seldom changes.
 func (h *shardHistory) getReportedLoad() uint32 {
-	if h.load < hotLoad {
-		return 1
+	if h.load < minHotLoad {
+		return max(idleLoad, uint32(h.load)/coldLoadResolution*coldLoadResolution)
 	}
 	return uint32(h.load)
 }
@@ -264,8 +265,31 @@ func (a *Agent) tryResize(ctx context.Context, replica *journal.Replica, history
 		return false
 	}
 	defer a.releaseShard(replica.ShardID())
+	if !a.admitResize(ctx, replica, history, decision, config) {
+		return false
+	}
+	history.coldFor = 0
 	a.executeResize(ctx, replica, decision, config)
 	return true
+}
+
+// admitResize asks the controller's budget. A refused decision is made again after the next interval.
+func (a *Agent) admitResize(ctx context.Context, replica *journal.Replica, history *shardHistory, decision resize, config ResizeConfig) bool {
+	if !decision.isMergeAttempt {
+		return a.client.requestResize(ctx, max(1, len(decision.splitKeys))+1)
+	}
+	if time.Now().Before(a.nextMergeRequest) {
+		return false
+	}
+	if replica.CheckMerge(config.MergeBytes) != nil {
+		history.coldFor = 0
+		return false
+	}
+	isAdmitted := a.client.requestResize(ctx, 0)
+	if !isAdmitted {
+		a.nextMergeRequest = time.Now().Add(config.Interval / 2)
+	}
+	return isAdmitted
 }
 
 func (a *Agent) executeResize(ctx context.Context, replica *journal.Replica, decision resize, config ResizeConfig) {

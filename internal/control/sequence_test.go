@@ -110,8 +110,8 @@ func TestIntervalEndsEarlyOnlyForASuddenLoad(t *testing.T) {
 		"twice the split load":    {true, time.Second / 2, splitLoad, true},
 		"less than twice":         {true, time.Second / 2, splitLoad - 1, false},
 		"too short a sample":      {true, time.Second / 4, 10 * splitLoad, false},
-		"first sample, hot shard": {false, time.Second / 2, hotLoad / 2, true},
-		"first sample, cold one":  {false, time.Second / 2, hotLoad/2 - 1, false},
+		"first sample, hot shard": {false, time.Second / 2, minHotLoad / 2, true},
+		"first sample, cold one":  {false, time.Second / 2, minHotLoad/2 - 1, false},
 	} {
 		history := shardHistory{isMeasured: test.isMeasured, intervalStart: start}
 		require.Equal(t, test.expected, history.hasIntervalEnded(time.Second, splitLoad, test.accessCount, start.Add(test.elapsed)), name)

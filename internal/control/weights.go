@@ -1,105 +1,89 @@
 package control
 
 import (
-	"bytes"
 	"cmp"
 	"math"
-	"slices"
 
-	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// journal/decisions/load-levelling.md has the measurements behind these values.
+// journal/decisions/load-levelling.md and balancing-at-rest.md have the measurements behind these values.
 const (
-	// A shard is hot from hotLoad key accesses a second. Background scans stay below that, and so move no voter.
-	hotLoad = 500
 	// A shard moves only if the two nodes differ by more than imbalanceFactor times its weight. Any factor above 1
-	// levels the nodes, and the margin keeps the noise of the measurements from moving the shard back.
+	// levels the nodes, and the margin keeps a small change of the loads from moving the shard back.
 	imbalanceFactor = 1.5
-	// A hot shard leaves only a node whose weight exceeds the mean by excessFactor.
-	excessFactor = 1.15
-	// A shard's smoothed load follows a rise within riseRoundCount plans, and a fall within fallRoundCount, so
-	// that a pause of the clients moves nothing.
-	riseRoundCount, fallRoundCount = 2, 8
+	// Balancing stops at that limit, which the next small change would cross again. So a settled shard needs settledMargin
+	// more, unless it is a hot leader: two equal ones on one node must part.
+	settledMargin = 1
+	// Counts may also differ by countTolerance of their mean.
+	countTolerance = 1.0 / 8
+	// A hot shard leaves only a node whose load exceeds the mean by excessFactor, unless a node has under deficitFactor of the mean.
+	excessFactor, deficitFactor = 1.15, 0.5
 	// A hot shard weighs more on a leader that has more CPU stolen than the median node: by a factor that rises from 1
 	// at an excess of minStolenExcess to maxSlowdown at maxStolenExcess. Every request waits for a leader, but for no single follower.
 	minStolenExcess, maxStolenExcess = 0.1, 0.4
 	maxSlowdown                      = 4
-	// clusterLoadDecay bridges the seconds in which the shards of a split have no measurement.
-	clusterLoadDecay = 0.97
 )
 
-// loadEstimates smooths the loads that the leaders report. It does no I/O.
-type loadEstimates struct {
-	hotShards map[topology.ShardID]shardLoad
-	// clusterLoad is the recent peak of the sum over hotShards.
-	clusterLoad float64
+// weight is what some shards cost a node. Each shard is part of both sums, so it changes neither by becoming hot or cold.
+// Hot shards move to level the loads, and cold ones to level the counts. No move by count makes the loads less even,
+// so the two cannot undo each other.
+type weight struct {
+	load, count float64
+	// coldLoad is the part of load that is not of hot shards.
+	coldLoad float64
 }
 
-type shardLoad struct {
-	load   float64
-	endKey []byte
-}
-
-// updateLoads takes one sample of each of shards, and sets its load. A new leader's shard keeps its estimate.
-func (e *loadEstimates) updateLoads(shards []LedShard) {
-	hotShards, totalLoad := make(map[topology.ShardID]shardLoad, len(e.hotShards)), 0.0
-	for index, shard := range shards {
-		descriptor, sample := shard.Report.Shard, float64(shard.Report.Load)
-		estimate, isKnown := e.hotShards[descriptor.Id]
-		switch {
-		case !isKnown || !bytes.Equal(estimate.endKey, descriptor.EndKey):
-			estimate = shardLoad{sample, descriptor.EndKey}
-		case sample > estimate.load:
-			flow.UpdateMean(&estimate.load, sample, riseRoundCount)
-		case sample > 0:
-			flow.UpdateMean(&estimate.load, sample, fallRoundCount)
-		}
-		if estimate.load >= hotLoad {
-			hotShards[descriptor.Id], shards[index].load = estimate, estimate.load
-			totalLoad += estimate.load
-		}
+// selectMeasure returns the part of w that a move of shard levels, and the other part.
+func (w weight) selectMeasure(shard LedShard) (levelled, other float64) {
+	if shard.isHot {
+		return w.load, w.count
 	}
-	e.hotShards, e.clusterLoad = hotShards, max(totalLoad, e.clusterLoad*clusterLoadDecay)
+	return w.count, w.load
 }
 
-// weight is what some shards cost a node. Hot shards are balanced by their load, and cold ones apart by their number.
-type weight struct{ hotLoad, coldCount float64 }
-
-// selectClass returns the part of w that shards like shard make up, and the other part.
-func (w weight) selectClass(shard LedShard) (same, other float64) {
-	if shard.load > 0 {
-		return w.hotLoad, w.coldCount
-	}
-	return w.coldCount, w.hotLoad
+func (s LedShard) getWeight() float64 {
+	levelled, _ := weight{load: s.load, count: 1}.selectMeasure(s)
+	return levelled
 }
-
-func (s LedShard) getWeight() float64 { return max(1, s.load) }
-
-func (s LedShard) getMinImbalance() float64 { return imbalanceFactor * s.getWeight() }
 
 // roleWeights has the weight of each node's voters, or of its leaders.
 type roleWeights map[topology.NodeID]weight
 
 func (r roleWeights) getWeight(node topology.NodeID, shard LedShard) float64 {
-	same, _ := r[node].selectClass(shard)
-	return same
+	levelled, _ := r[node].selectMeasure(shard)
+	return levelled
 }
 
 func (r roleWeights) addShard(node topology.NodeID, shard LedShard, count float64) {
 	total := r[node]
-	if total.hotLoad += count * shard.load; shard.load == 0 {
-		total.coldCount += count
+	total.load += count * shard.load
+	total.count += count
+	if !shard.isHot {
+		total.coldLoad += count * shard.load
 	}
 	r[node] = total
 }
 
-// isLighter reports whether left has less weight of shards like shard than right, or as much and less of others.
+// getSourceWeight is getWeight for a node that shard may leave. The load of cold shards keeps a hot one from a node, but
+// drives none away: it would otherwise move before each scan that passes through them.
+func (r roleWeights) getSourceWeight(node topology.NodeID, shard LedShard) float64 {
+	if shard.isHot {
+		return r[node].load - r[node].coldLoad
+	}
+	return r[node].count
+}
+
+// isLighter reports whether left has less than right of the measure that shard levels, or as much and less of the other.
 func (r roleWeights) isLighter(left, right topology.NodeID, shard LedShard) bool {
-	leftSame, leftOther := r[left].selectClass(shard)
-	rightSame, rightOther := r[right].selectClass(shard)
-	return cmp.Or(cmp.Compare(leftSame, rightSame), cmp.Compare(leftOther, rightOther)) < 0
+	leftLevelled, leftOther := r[left].selectMeasure(shard)
+	rightLevelled, rightOther := r[right].selectMeasure(shard)
+	return cmp.Or(cmp.Compare(leftLevelled, rightLevelled), cmp.Compare(leftOther, rightOther)) < 0
+}
+
+// worsensLoads reports whether moving the cold shard from source to target would make their loads less even.
+func (r roleWeights) worsensLoads(source, target topology.NodeID, shard LedShard) bool {
+	return !shard.isHot && shard.load > 0 && r[target].load+shard.load > r[source].load
 }
 
 func (p *planner) findMedianStolenShare() float64 {
@@ -112,14 +96,13 @@ func (p *planner) findMedianStolenShare() float64 {
 	if len(shares) == 0 {
 		return 0
 	}
-	slices.Sort(shares)
-	return shares[len(shares)/2]
+	return findMedian(shares)
 }
 
 // getSlowdown returns the factor of the weight of shard as a leader on node.
 func (p *planner) getSlowdown(node topology.NodeID, shard LedShard) float64 {
 	excess := min(p.conditions[node].stolenCPUShare-p.medianStolenShare, maxStolenExcess)
-	if shard.load == 0 || excess < minStolenExcess {
+	if !shard.isHot || excess < minStolenExcess {
 		return 1
 	}
 	return 1 + (maxSlowdown-1)*(excess-minStolenExcess)/(maxStolenExcess-minStolenExcess)
@@ -130,7 +113,19 @@ func (p *planner) predictLeaderWeight(node topology.NodeID, shard LedShard) floa
 	return p.getSlowdown(node, shard) * (p.leaders.getWeight(node, shard) + shard.getWeight())
 }
 
+// declinesLeadership reports whether node has recently been a slow leader. If more than a zone's share of the nodes have,
+// the cause is the load, and hot shards need them all.
+func (p *planner) declinesLeadership(node topology.NodeID, shard LedShard) bool {
+	if shard.isHot {
+		return p.conditions[node].declinesHotShards && p.decliningNodeCount*topology.ZoneCount <= p.storeNodeCount
+	}
+	return p.conditions[node].declinesColdShards
+}
+
 func (p *planner) isBetterLeader(left, right topology.NodeID, shard LedShard) bool {
+	if leftDeclines := p.declinesLeadership(left, shard); leftDeclines != p.declinesLeadership(right, shard) {
+		return !leftDeclines
+	}
 	leftWeight, rightWeight := p.predictLeaderWeight(left, shard), p.predictLeaderWeight(right, shard)
 	return leftWeight < rightWeight || leftWeight == rightWeight && p.leaders.isLighter(left, right, shard)
 }
@@ -138,38 +133,60 @@ func (p *planner) isBetterLeader(left, right topology.NodeID, shard LedShard) bo
 // weightSummary describes the nodes that may receive a shard. It spares a level cluster the search for targets.
 type weightSummary struct {
 	nodeCount    int
-	totalHotLoad float64
-	least        weight
+	total, least weight
+	// isOfVoters is false for a summary of leaders.
+	isOfVoters bool
+	// minGain is the least that the move of a hot shard must take off the greater of the two loads.
+	minGain float64
 }
 
-// weightSummaries is indexed by zone, or has only the key "".
+// weightSummaries is indexed by zone for voters, and has only the key "" for leaders.
 type weightSummaries map[string]weightSummary
 
-func (p *planner) summarizeWeights(weights roleWeights, isByZone bool) weightSummaries {
+func (p *planner) summarizeWeights(weights roleWeights, isOfVoters bool) weightSummaries {
 	summaries := weightSummaries{}
 	for _, node := range p.snapshot.Nodes {
 		if node.StoreId == 0 || node.Draining || !p.conditions[node.Id].isStable {
 			continue
 		}
 		zone, actual := "", weights[node.Id]
-		if isByZone {
+		if isOfVoters {
 			zone = node.Zone
 		}
 		summary, isKnown := summaries[zone]
 		if !isKnown {
-			summary.least = weight{math.Inf(1), math.Inf(1)}
+			summary.least = weight{load: math.Inf(1), count: math.Inf(1)}
 		}
 		summaries[zone] = weightSummary{
-			nodeCount: summary.nodeCount + 1, totalHotLoad: summary.totalHotLoad + actual.hotLoad,
-			least: weight{min(summary.least.hotLoad, actual.hotLoad), min(summary.least.coldCount, actual.coldCount)},
+			nodeCount: summary.nodeCount + 1, isOfVoters: isOfVoters, minGain: p.hotLoad,
+			total: weight{load: summary.total.load + actual.load, count: summary.total.count + actual.count},
+			least: weight{load: min(summary.least.load, actual.load), count: min(summary.least.count, actual.count)},
 		}
 	}
 	return summaries
 }
 
-// isExcessive reports whether a node that has nodeWeight in the class of shard should give that shard away.
+// getMinImbalance returns the difference between two nodes above which a move of shard is worth its cost.
+func (s weightSummary) getMinImbalance(shard LedShard) float64 {
+	factor := imbalanceFactor
+	if !shard.isHot {
+		factor = max(factor, countTolerance*s.total.count/float64(max(1, s.nodeCount)))
+	}
+	if shard.isSettled && (s.isOfVoters || !shard.isHot) {
+		factor += settledMargin
+	}
+	if shard.isHot {
+		return max(factor*shard.load, shard.load+s.minGain)
+	}
+	return factor
+}
+
+// isExcessive reports whether a node that has nodeWeight of the measure that shard levels should give that shard away.
 func (s weightSummary) isExcessive(nodeWeight float64, shard LedShard) bool {
-	least, _ := s.least.selectClass(shard)
-	return s.nodeCount > 0 && nodeWeight-least > shard.getMinImbalance() &&
-		(shard.load == 0 || nodeWeight > excessFactor*s.totalHotLoad/float64(s.nodeCount))
+	least, _ := s.least.selectMeasure(shard)
+	if s.nodeCount == 0 || nodeWeight-least <= s.getMinImbalance(shard) {
+		return false
+	}
+	meanLoad := s.total.load / float64(s.nodeCount)
+	return !shard.isHot || nodeWeight > excessFactor*meanLoad || nodeWeight > meanLoad && least < deficitFactor*meanLoad
 }

@@ -36,27 +36,11 @@ const (
 func (r *Replica) Merge(ctx context.Context, maxBytes int) error {
 	g := r.group
 	maxBytes = min(maxBytes, MaxMergeBytes)
-	checkState := func() error {
-		if g.state.StartBoundary == 0 {
-			return fmt.Errorf("%w: shard %d starts at an initial boundary", ErrNotMergeable, g.id)
-		}
-		if !g.isMembershipApplied() || g.leadership.isChangingVoters {
-			return fmt.Errorf("%w: shard %d is replacing a voter", ErrBusy, g.id)
-		}
-		if g.hasUnreplicatedTermGap() {
-			return fmt.Errorf("%w: shard %d has recovered without a voter that is still absent", ErrBusy, g.id)
-		}
-		return nil
-	}
 	// The first check of the size spares a large shard the suspension.
-	err := r.updateLeader(0, func(*leadership) error { return checkState() })
-	if err == nil {
-		_, err = g.store.readRows(r.Shard(), maxBytes)
-	}
-	if err != nil {
+	if err := r.CheckMerge(maxBytes); err != nil {
 		return err
 	}
-	term, err := r.suspend(ctx, checkState)
+	term, err := r.suspend(ctx, g.checkMergeState)
 	if err != nil {
 		return err
 	}
@@ -69,6 +53,28 @@ func (r *Replica) Merge(ctx context.Context, maxBytes int) error {
 		return err
 	}
 	return r.proposeRangeChange(ctx, term, []byte{freezeEntry}, func() bool { return g.state.IsFrozen })
+}
+
+// CheckMerge returns the error with which Merge would refuse the shard now, or nil.
+func (r *Replica) CheckMerge(maxBytes int) error {
+	err := r.updateLeader(0, func(*leadership) error { return r.group.checkMergeState() })
+	if err == nil {
+		_, err = r.group.store.readRows(r.Shard(), min(maxBytes, MaxMergeBytes))
+	}
+	return err
+}
+
+func (g *group) checkMergeState() error {
+	if g.state.StartBoundary == 0 {
+		return fmt.Errorf("%w: shard %d starts at an initial boundary", ErrNotMergeable, g.id)
+	}
+	if !g.isMembershipApplied() || g.leadership.isChangingVoters {
+		return fmt.Errorf("%w: shard %d is replacing a voter", ErrBusy, g.id)
+	}
+	if g.hasUnreplicatedTermGap() {
+		return fmt.Errorf("%w: shard %d has recovered without a voter that is still absent", ErrBusy, g.id)
+	}
+	return nil
 }
 
 // readRows returns the shard's state, data and shard-local rows, as of one moment.

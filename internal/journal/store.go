@@ -68,6 +68,8 @@ type Store struct {
 	ownedRanges map[topology.ShardID]*topology.Shard
 	// absenceTimes says when a recovery outwaited each store that has sent nothing since.
 	absenceTimes map[topology.StoreID]clock.Instant
+	// lastHandover is when a leader last began to give up a shard because this store was slow, or 0.
+	lastHandover clock.Instant
 	// tombstones has the generation of each tombstone in the database.
 	tombstones map[topology.ShardID]uint64
 	logQueue   logQueue

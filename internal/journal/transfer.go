@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -133,6 +134,9 @@ func (g *group) startHandover(reason string, isRequired bool) {
 	if l.isHandingOver || !isRequired && len(g.listSuccessors(0)) == 0 {
 		return
 	}
+	if !isRequired {
+		g.store.lastHandover = g.store.now
+	}
 	if replica == nil {
 		// A split or a merge reopens the handle only after a write to the disk.
 		if g.store.isDiskStalled {
@@ -154,6 +158,13 @@ func (g *group) startHandover(reason string, isRequired bool) {
 		})
 		return nil
 	})
+}
+
+// GetLastHandoverTime returns when a leader last began to give up a shard because this store was slow, or 0.
+func (s *Store) GetLastHandoverTime() clock.Instant {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lastHandover
 }
 
 // proposeRangeChange proposes the entry that ends a suspension, and waits until isApplied, which runs

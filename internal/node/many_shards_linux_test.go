@@ -18,7 +18,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent/store"
 	"github.com/tyto-store/tyto/internal/journal"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -188,8 +187,8 @@ func TestManyShardsOutlastTheLossAndReturnOfAZone(t *testing.T) {
 	})
 }
 
-// Each merge is an entry on nine voters and a change of every node's map, and nothing limits their rate.
-func TestKnownIssueIdleShardsMergeAllAtOnce(t *testing.T) {
+// Each merge is an entry on nine voters and a change of every node's map.
+func TestIdleShardsMergeGradually(t *testing.T) {
 	const shardCount, maxMergesPerSecond = 48, 4
 	t.Parallel()
 	runWithNetwork(t, func(t *testing.T, cluster *testCluster) {
@@ -213,10 +212,13 @@ func TestKnownIssueIdleShardsMergeAllAtOnce(t *testing.T) {
 			time.Sleep(time.Second)
 			highestRate = max(highestRate, earlierCount-countShards())
 		}
-		var violation error
-		if highestRate > maxMergesPerSecond {
-			violation = fmt.Errorf("%d shards merged in one second", highestRate)
-		}
-		knownissue.ExpectFailure(t, violation)
+		require.Positive(t, highestRate)
+		require.LessOrEqual(t, highestRate, maxMergesPerSecond)
+		cluster.waitUntil(func() error {
+			if count := countShards(); count > len(keys.GetInitialSplits())+1 {
+				return fmt.Errorf("%d shards remain", count)
+			}
+			return nil
+		})
 	})
 }

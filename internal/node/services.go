@@ -164,6 +164,7 @@ func (s *services) startControl(joiner *control.Joiner) {
 		Transport: n.transport, View: view, KeyLease: s.keyLease, Metadata: s.metadataClient, Clock: config.Clock, Logger: logger,
 		CappedClock: s.cappedClock, GetStore: n.GetStore, VoterGracePeriod: config.VoterGracePeriod, EpochInterval: config.EpochInterval,
 		MasterKeys: config.MasterKeys, ListUsedMasterKeys: s.usage.ListUsedMasterKeys,
+		SplitLoad: config.ShardResizing.SplitLoad,
 	}
 	s.controlClient = control.NewClient(n.transport, view, s.metadataClient)
 	s.agent = control.NewAgent(controlConfig, s.controlClient, s.describeNode)

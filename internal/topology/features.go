@@ -57,6 +57,8 @@ const (
 	FeatureCallResults
 	// FeatureVersionConditions is the conditions on the fingerprints of versions.
 	FeatureVersionConditions
+	// FeatureChangeBudget is the request that precedes a split or a merge.
+	FeatureChangeBudget
 	featureCount
 )
 
@@ -83,6 +85,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureWrappedKeys:         5,
 	FeatureCallResults:         5,
 	FeatureVersionConditions:   5,
+	FeatureChangeBudget:        5,
 }
 
 // GetVersion returns the first protocol version that has the feature.

@@ -1,14 +1,12 @@
 package repair
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
-	"github.com/tyto-store/tyto/internal/knownissue"
 )
 
 // Neither the scrub period nor a zone's grace period has passed.
@@ -25,22 +23,21 @@ func TestObjectWithUnnoticedDamageSurvivesTheLossOfAZoneAndADisk(t *testing.T) {
 	})
 }
 
-func TestKnownIssueZoneAndTwoDisksBeforeTheFifthCopyLoseAnObject(t *testing.T) {
+func TestObjectSurvivesItsGatewayAZoneAndTwoDisksAtItsAcknowledgment(t *testing.T) {
 	t.Parallel()
-	runFixture(t, func(t *testing.T, f *fixture) {
-		id, disks, content := f.describe(f.gateway.Write(5000))
-		f.kill(f.gateway)
-		f.failDisks(disks[2:4]...)
-		f.kill(f.GetZone(f.GetOwner(disks[0]).View.Self().Zone)...)
-		f.restart(f.gateway)
-		f.advance(10 * time.Second)
-		require.False(t, f.isHealthy())
-		var violation error
-		if f.countCopies(id, content) == 0 {
-			violation = errors.New("no working disk has the acknowledged object")
-		}
-		knownissue.ExpectFailure(t, violation)
-	})
+	for _, size := range []int{5000, 1 << 20} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			object := f.gateway.Write(size)
+			id, disks, content := f.describe(object)
+			f.kill(f.gateway)
+			f.failDisks(disks[2:4]...)
+			f.kill(f.GetZone(f.GetOwner(disks[0]).View.Self().Zone)...)
+			f.restart(f.gateway)
+			f.advance(10 * time.Second)
+			require.GreaterOrEqual(t, f.countCopies(id, content), 2)
+			f.gateway.RequireReadable(object)
+		})
+	}
 }
 
 func TestScrubCountsDamageBehindAReadTimeout(t *testing.T) {

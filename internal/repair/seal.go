@@ -209,16 +209,14 @@ func (c *coordinator) fenceReplicas(ctx context.Context, plan *planner, row *ext
 	return lengths
 }
 
-// getAcknowledgedLength returns a length below which no byte can be a torn write. A write replica has at
-// most one batch that is not acknowledged, and the other replicas receive none before the length is final.
+// getAcknowledgedLength returns a length below which no byte can be a torn write. A replica has at
+// most one batch that is not acknowledged.
 func getAcknowledgedLength(row *extent.Row, lengths fencedLengths) (acknowledged uint64) {
 	for disk, length := range lengths {
-		if slices.Contains(row.WriteDisks, disk) {
-			length -= min(length, extent.MaxBatchSize)
-		} else if row.HasFinalLength() {
+		if !slices.Contains(row.WriteDisks, disk) && row.HasFinalLength() {
 			continue // It may end with a batch that has been cut off.
 		}
-		acknowledged = max(acknowledged, extent.AlignDown(length))
+		acknowledged = max(acknowledged, extent.AlignDown(length-min(length, extent.MaxBatchSize)))
 	}
 	if row.HasFinalLength() {
 		return max(acknowledged, row.Length)

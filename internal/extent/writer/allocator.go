@@ -29,8 +29,8 @@ const (
 
 // The penalty of a placement is the sum of those that apply. Each outweighs all that precede it.
 const (
-	// penaltyOwnZone prefers the two other zones for the write replicas. The writer's memory is then
-	// a copy in the third zone until the fifth copy is durable; see journal/decisions/extent-placement.md.
+	// penaltyOwnZone prefers the two other zones for the write replicas. The fifth copy then
+	// needs no network transfer; see journal/decisions/extent-placement.md.
 	penaltyOwnZone        = 1
 	penaltyNoAsyncReplica = 2
 	penaltySlowDisk       = 4
@@ -154,7 +154,7 @@ func (a *allocator) getPenalty(row *extent.Row, mayUseReserve bool) int {
 		}
 		previous = node
 	}
-	if asyncReplica, _ := snapshot.FindDisk(getAsyncDisk(row)); a.getCondition(asyncReplica, now) >= health.Full {
+	if asyncReplica, _ := snapshot.FindDisk(getAsyncDisk(row)); a.getCondition(asyncReplica, now) != health.Healthy {
 		penalty += penaltyNoAsyncReplica
 	}
 	return penalty

@@ -23,6 +23,8 @@ type streamProfile struct {
 	maxLateDelay, lateMargin time.Duration
 	// hedgesEarly enables the early hedges of hedgePolicy.
 	hedgesEarly bool
+	// fifthCopyTimeout is the least time for which an attempt waits for its fifth copy.
+	fifthCopyTimeout time.Duration
 	// asyncReplicaTimeout is how long the append stream waits for a fifth copy that has fallen far behind.
 	asyncReplicaTimeout time.Duration
 }
@@ -30,12 +32,17 @@ type streamProfile struct {
 var (
 	smallProfile = streamProfile{
 		class: rpc.ClassData, maxBatchBytes: 2 << 20, maxLateDelay: 150 * time.Millisecond, lateMargin: 20 * time.Millisecond, hedgesEarly: true,
+		fifthCopyTimeout: 150 * time.Millisecond,
 	}
 	bulkProfile = streamProfile{
 		class: rpc.ClassBulk, maxBatchBytes: extent.MaxSegmentSize + extent.BlockSize, maxLateDelay: 400 * time.Millisecond, asyncReplicaTimeout: 500 * time.Millisecond,
+		fifthCopyTimeout: 400 * time.Millisecond,
 	}
 	// Compaction does not hedge: its delays come from the throttle, and each piece has a timeout.
-	backgroundProfile = streamProfile{class: rpc.ClassBackground, maxBatchBytes: 1 << 20, maxLateDelay: extentLease, asyncReplicaTimeout: 2 * time.Second}
+	backgroundProfile = streamProfile{
+		class: rpc.ClassBackground, maxBatchBytes: 1 << 20, maxLateDelay: extentLease, asyncReplicaTimeout: 2 * time.Second,
+		fifthCopyTimeout: 2 * time.Second,
+	}
 )
 
 const (
@@ -201,7 +208,7 @@ func (s *appendStream) hedgeEarly(slow *attempt, now time.Time) time.Time {
 	}
 	responses := slow.getResponses()
 	delay, isAllowed := s.policy.getHedgeDelay(&responses, len(slow.data))
-	if !isAllowed || s.attemptCount >= maxAttempts {
+	if !isAllowed || responses.isDurable() || s.attemptCount >= maxAttempts {
 		return time.Time{}
 	} else if hedgeAt := slow.startedAt.Add(delay); now.Before(hedgeAt) {
 		return hedgeAt
@@ -254,7 +261,10 @@ func (s *appendStream) listMissingDisks() (disks []topology.DiskID) {
 func (s *appendStream) takeIdleExtent(excluded []topology.DiskID) *openExtent {
 	bestPenalty, bestIndex := penaltyUnusable+1, -1
 	s.retireIdleExtents(func(idle *openExtent) bool {
-		return idle.isExhausted() || s.isBackground() && idle.hasUsedReserveShare()
+		if s.isBackground() {
+			return idle.isExhausted() || idle.hasUsedReserveShare()
+		}
+		return idle.isExhausted() || idle.hasNeedlessLag()
 	})
 	for index, idle := range s.idleExtents {
 		if bestPenalty == 0 || idle.hasWriteDisk(excluded) {
@@ -329,6 +339,7 @@ func (s *appendStream) startAttempt(target *openExtent) {
 	}
 	started := &attempt{extent: target, requests: slices.Clone(s.batch), data: data, startedAt: now, checkAt: now.Add(s.policy.getCheckDelay(len(data)))}
 	s.attempts, s.attemptCount = append(s.attempts, started), s.attemptCount+1
+	s.startFifthCopy(started)
 	onResult := func(disk topology.DiskID, err error) {
 		if err != nil {
 			s.recordError(disk, err)
@@ -358,12 +369,16 @@ func (s *appendStream) recordError(disk topology.DiskID, err error) {
 // markLateAttempts abandons the late attempts that no request waits for. It returns when another one can become late or slow.
 func (s *appendStream) markLateAttempts(now time.Time) (wakeAt time.Time) {
 	for index, pending := range s.attempts {
+		responses := pending.getResponses()
+		if responses.isDurable() {
+			wakeAt = getEarlierTime(wakeAt, s.getFifthDeadline(pending, &responses))
+			continue
+		}
 		if pending.isLate {
 			continue
 		}
 		lateAt := pending.checkAt
 		if !now.Before(lateAt) {
-			responses := pending.getResponses()
 			lateAt = pending.startedAt.Add(s.policy.getLateDelay(&responses, index, pending.isAwaited()))
 		}
 		if pending.isLate = !now.Before(lateAt); pending.isLate {
@@ -384,6 +399,9 @@ func (s *appendStream) finishAttempts() {
 		if responses.err == nil && !responses.isDurable() {
 			continue
 		}
+		if responses.err == nil && responses.isFifthPending && time.Now().Before(s.getFifthDeadline(finished, &responses)) {
+			continue
+		}
 		s.attempts, index = slices.Delete(s.attempts, index, index+1), -1
 		if responses.err == nil && finished.extent.hasOutlivedLease() {
 			responses.err = fmt.Errorf("extent %v is older than %v", extent.ID(finished.extent.row.Id), extentLease)
@@ -392,9 +410,9 @@ func (s *appendStream) finishAttempts() {
 			s.failAttempt(finished, responses.err)
 			continue
 		}
-		s.rateDisks(&responses)
+		s.rateDisks(responses.mergeFifthResponse(finished.extent.asyncReplica.disk))
 		s.policy.addSample(responses.getLastLatency(), len(finished.data))
-		s.acknowledgeAttempt(finished)
+		s.acknowledgeAttempt(finished, &responses)
 		s.addIdleExtent(finished.extent)
 		if !s.profile.hedgesEarly {
 			s.abandonAttempts(func(pending *attempt) bool { return !pending.isAwaited() })
@@ -429,7 +447,7 @@ func (s *appendStream) rateDisks(durable *responses) {
 
 // acknowledgeAttempt adds a durable batch to the length of its extent, and completes the requests that still wait. The
 // other frames are garbage from the start.
-func (s *appendStream) acknowledgeAttempt(durable *attempt) {
+func (s *appendStream) acknowledgeAttempt(durable *attempt, responses *responses) {
 	target, metrics := durable.extent, &s.writer.metrics
 	offset, isAwaited := target.length, durable.isAwaited()
 	if isAwaited || !failpoint.IsEnabled("reuse-offset-of-lost-hedge") {
@@ -439,6 +457,7 @@ func (s *appendStream) acknowledgeAttempt(durable *attempt) {
 		s.writer.currentExtents.Store(target, nil)
 	}
 	target.references.Add(int64(len(durable.requests)))
+	completedCount := len(durable.requests)
 	for _, request := range durable.requests {
 		segment := &extent.Segment{ExtentId: target.row.Id, Offset: offset, Length: uint32(request.length), Disks: target.row.Disks, Start: request.start}
 		target.sampler.add(&request.owner, offset, uint64(request.getFrameSize()))
@@ -447,6 +466,7 @@ func (s *appendStream) acknowledgeAttempt(durable *attempt) {
 		if !request.completeRequest(segment, target, nil) {
 			target.releaseFrame(request.getFrameSize())
 			metrics.duplicateFrames.Inc()
+			completedCount--
 		}
 	}
 	if s.profile.class == rpc.ClassBulk {
@@ -456,7 +476,7 @@ func (s *appendStream) acknowledgeAttempt(durable *attempt) {
 	metrics.frames.Add(float64(len(durable.requests)))
 	metrics.bytes.Add(float64(len(durable.data)))
 	s.spareBuffer = durable.data
-	target.asyncReplica.add(&s.spareBuffer, s.profile)
+	s.finishFifthCopy(durable, responses, completedCount)
 	if isAwaited {
 		s.resetAttemptCount()
 	}

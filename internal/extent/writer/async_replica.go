@@ -18,8 +18,8 @@ const (
 	maxAsyncBacklog = 9 << 20
 )
 
-// asyncReplica sends the acknowledged batches of one extent to the disk in the third zone, from memory
-// and in large appends. After any failure it gives up, and repair completes the replica.
+// asyncReplica sends the batches of one extent that were acknowledged with four copies to the disk in the third zone,
+// from memory and in large appends. After any failure it gives up, and repair completes the replica.
 type asyncReplica struct {
 	writer *Writer
 	id     extent.ID
@@ -27,7 +27,7 @@ type asyncReplica struct {
 	// signal wakes the sender, and drained the append stream.
 	signal, drained chan struct{}
 	sender          sync.WaitGroup
-	// acknowledgedLength is the length that disk has synced.
+	// acknowledgedLength is the length that disk has synced. The append stream raises it only while no batch waits here.
 	acknowledgedLength atomic.Uint64
 
 	mutex   sync.Mutex // Guards the fields below.
@@ -86,6 +86,13 @@ func (f *asyncReplica) tryAdd(batch *[]byte, profile *streamProfile, isLastTry b
 	return true
 }
 
+func (f *asyncReplica) buildRequest(offset uint64, data []byte, isBackground bool) *extent.AppendRequest {
+	return &extent.AppendRequest{
+		Disk: f.disk, ExtentId: uint64(f.id), Offset: offset, Data: data,
+		Background: isBackground, SkipThrottle: isBackground && f.writer.config.Throttle.IsReclaiming(),
+	}
+}
+
 func (f *asyncReplica) send(isBackground bool) {
 	method := extent.AppendMethod.WithClass(rpc.ClassBulk)
 	if isBackground {
@@ -93,7 +100,7 @@ func (f *asyncReplica) send(isBackground bool) {
 	}
 	ticker := time.NewTicker(extent.AsyncReplicaDelay)
 	defer ticker.Stop()
-	for offset, isDone := uint64(0), false; !isDone; {
+	for isDone := false; !isDone; {
 		select {
 		case <-f.signal:
 		case <-ticker.C:
@@ -106,8 +113,8 @@ func (f *asyncReplica) send(isBackground bool) {
 		if buffer == nil {
 			continue
 		}
-		request := &extent.AppendRequest{Disk: f.disk, ExtentId: uint64(f.id), Offset: offset, Data: *buffer, Background: isBackground}
-		request.SkipThrottle = isBackground && f.writer.config.Throttle.IsReclaiming()
+		offset := f.acknowledgedLength.Load()
+		request := f.buildRequest(offset, *buffer, isBackground)
 		_, err := extent.CallDisk(f.writer.finishContext, f.writer.client, method, f.disk, request, appendTimeout)
 		offset += uint64(len(*buffer))
 		bufferPool.Put(buffer)

@@ -94,7 +94,7 @@ type writerMetrics struct {
 	asyncReplicaLag                                           prometheus.Histogram
 	batches, frames, bytes, failovers, abandonedAsyncReplicas prometheus.Counter
 	relayedBytes, bypassedRelays                              prometheus.Counter
-	hedges, duplicateFrames                                   prometheus.Counter
+	hedges, duplicateFrames, fourCopyFrames                   prometheus.Counter
 }
 
 // New starts a writer, which allocates its standby extents in the background.
@@ -121,6 +121,7 @@ func New(config Config) *Writer {
 			bypassedRelays:         extent.NewCounter(config.Registerer, "bypassed_relays", "Appends that were sent directly after their relay had failed or was late."),
 			hedges:                 extent.NewCounter(config.Registerer, "hedged_appends", "Appends that were among the slowest, and went to a second extent too."),
 			duplicateFrames:        extent.NewCounter(config.Registerer, "duplicate_frames", "Written frames that no write needed any more."),
+			fourCopyFrames:         extent.NewCounter(config.Registerer, "four_copy_frames", "Frames that were acknowledged before their fifth copy."),
 			abandonedAsyncReplicas: extent.NewCounter(config.Registerer, "abandoned_fifth_copies", "Extents whose fifth copy was left to repair."),
 			asyncReplicaLag: promauto.With(config.Registerer).NewHistogram(prometheus.HistogramOpts{
 				Name:    "tyto_extent_fifth_copy_lag_seconds",

@@ -32,7 +32,7 @@ const (
 	MaxBatchSize = MaxSegmentSize + 2*BlockSize
 	// MaxSmallSize is the largest body that shares the low-latency append stream and enters the cache.
 	MaxSmallSize = 256 << 10
-	// AsyncReplicaDelay is the longest time for which a writer collects bytes for the asynchronous replica.
+	// AsyncReplicaDelay is the longest time by which the fifth copy of a small write lags while its disk is healthy.
 	AsyncReplicaDelay = 200 * time.Millisecond
 	// TableTimeout bounds one operation on the Table.
 	TableTimeout = 2 * time.Second

@@ -11,27 +11,44 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// The fault comes as the write is acknowledged. The limits are those of docs/guarantees.md.
+// The fault strikes between the first four copies of a write and its fifth. The limits are those of docs/guarantees.md.
 func TestTimeUntilTheFifthCopyIsBounded(t *testing.T) {
 	t.Parallel()
+	crashGateway := func(f *fixture, id extent.ID, fifth topology.DiskID) {
+		f.kill(f.gateway)
+		f.TruncateReplica(fifth, id, 8192)
+	}
 	cases := map[string]struct {
-		inject func(f *fixture, fifth topology.DiskID)
-		limit  time.Duration
+		beforeWrite func(f *fixture, fifth topology.DiskID)
+		afterWrite  func(f *fixture, id extent.ID, fifth topology.DiskID)
+		limit       time.Duration
 	}{
-		"no fault":         {func(*fixture, topology.DiskID) {}, extent.AsyncReplicaDelay + 10*time.Millisecond},
-		"gateway restarts": {func(f *fixture, _ topology.DiskID) { f.kill(f.gateway); f.restart(f.gateway) }, 5 * time.Second},
-		"gateway is down":  {func(f *fixture, _ topology.DiskID) { f.kill(f.gateway) }, 10 * time.Second},
-		"disk fails":       {func(f *fixture, fifth topology.DiskID) { f.failDisks(fifth) }, 5 * time.Second},
-		"disk is full":     {func(f *fixture, fifth topology.DiskID) { f.GetDisk(fifth).SetFull(true) }, 20 * time.Second},
-		"disk stalls":      {func(f *fixture, fifth topology.DiskID) { f.GetDisk(fifth).Stall() }, 35 * time.Second},
+		"no fault": {},
+		"gateway restarts": {limit: 5 * time.Second, afterWrite: func(f *fixture, id extent.ID, fifth topology.DiskID) {
+			crashGateway(f, id, fifth)
+			f.restart(f.gateway)
+		}},
+		"gateway is down": {limit: 10 * time.Second, afterWrite: crashGateway},
+		"disk fails": {
+			limit: 5 * time.Second, beforeWrite: func(f *fixture, fifth topology.DiskID) { f.GetDisk(fifth).Fail() },
+			afterWrite: func(f *fixture, _ extent.ID, fifth topology.DiskID) { f.failDisks(fifth) },
+		},
+		"disk is full": {limit: 20 * time.Second, beforeWrite: func(f *fixture, fifth topology.DiskID) { f.GetDisk(fifth).SetFull(true) }},
+		"disk stalls":  {limit: 35 * time.Second, beforeWrite: func(f *fixture, fifth topology.DiskID) { f.GetDisk(fifth).Stall() }},
 	}
 	for name, test := range cases {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
-				id, disks, expected := f.describe(f.gateway.Write(5000))
-				startedAt := time.Now()
-				test.inject(f, disks[4])
+				id, disks, _ := f.describe(f.gateway.Write(5000))
 				defer f.GetDisk(disks[4]).ClearFaults()
+				if test.beforeWrite != nil {
+					test.beforeWrite(f, disks[4])
+				}
+				require.Equal(t, id, f.gateway.Write(5000).GetExtent())
+				expected, startedAt := f.ReadReplica(disks[0], id), time.Now()
+				if test.afterWrite != nil {
+					test.afterWrite(f, id, disks[4])
+				}
 				hasFifthCopy := func() bool {
 					for _, node := range f.GetZone("a") {
 						for diskID, device := range node.Disks {

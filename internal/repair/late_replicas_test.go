@@ -108,8 +108,7 @@ func TestEndOnDisksThatWereFailedDuringTheSealIsRestored(t *testing.T) {
 func TestAsyncReplicaThatReturnsAfterTheSealRestoresTheEnd(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
-		last, id, disks, content := f.writeTwoBatches()
-		f.WaitUntil(time.Second, func() bool { return f.countCopies(id, content) == 5 })
+		last, id, disks, content := f.writeFiveCopies()
 		f.kill(f.gateway)
 		for _, disk := range disks[:4] {
 			f.TruncateReplica(disk, id, 8192)

@@ -20,8 +20,7 @@ func TestRolledBackReplicaOfAnOpenExtentIsRepairedBeforeTheClusterIsHealthy(t *t
 	for _, index := range []int{0, 3} {
 		t.Run(fmt.Sprint("replica=", index), func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
-				_, id, disks, content := f.writeTwoBatches()
-				f.WaitUntil(time.Second, func() bool { return f.countCopies(id, content) == 5 })
+				_, id, disks, content := f.writeFiveCopies()
 				node := f.GetOwner(disks[index])
 				node.Kill()
 				f.stops[node]()
@@ -37,7 +36,7 @@ func TestRolledBackReplicaOfAnOpenExtentIsRepairedBeforeTheClusterIsHealthy(t *t
 func TestRestartWithIntactReplicasLeavesAnOpenExtentOpen(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
-		_, id, disks, _ := f.writeTwoBatches()
+		_, id, disks, _ := f.writeFiveCopies()
 		node := f.GetOwner(disks[0])
 		f.kill(node)
 		f.restart(node)
@@ -49,8 +48,7 @@ func TestRestartWithIntactReplicasLeavesAnOpenExtentOpen(t *testing.T) {
 func TestExtentIsClosedAndRepairedAfterALongOutageOfTheTable(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
-		_, id, disks, content := f.writeTwoBatches()
-		f.WaitUntil(time.Second, func() bool { return f.countCopies(id, content) == 5 })
+		_, id, disks, content := f.writeFiveCopies()
 		f.Table.IsUnavailable.Store(true)
 		f.advance(3 * time.Minute)
 		f.TruncateReplica(disks[4], id, 0)
@@ -89,7 +87,7 @@ func TestReplicaLostUnderARunningNodeIsRepairedOrReportedWhileItsExtentIsOpen(t 
 	for _, lostIndexes := range [][]int{{0}, {4}, {0, 1, 2, 3}, {0, 1, 2, 3, 4}} {
 		t.Run(fmt.Sprint(lostIndexes), func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
-				_, id, disks, content := f.writeTwoBatches()
+				_, id, disks, content := f.writeFiveCopies()
 				f.advance(3 * time.Second)
 				for _, index := range lostIndexes {
 					f.TruncateReplica(disks[index], id, 8192)
@@ -126,9 +124,8 @@ func TestRollbackOfEveryReplicaOfASealedExtentIsReported(t *testing.T) {
 		for _, isRestarted := range []bool{false, true} {
 			t.Run(fmt.Sprintf("length=%d,restarted=%t", length, isRestarted), func(t *testing.T) {
 				runFixture(t, func(t *testing.T, f *fixture) {
-					last, id, disks, content := f.writeTwoBatches()
+					last, id, disks, _ := f.writeFiveCopies()
 					f.committedOffsets.Store(last.Segments[0].Offset, nil)
-					f.WaitUntil(time.Second, func() bool { return f.countCopies(id, content) == 5 })
 					f.kill(f.gateway)
 					for _, disk := range disks {
 						f.TruncateReplica(disk, id, length)
@@ -155,9 +152,8 @@ func TestWriterConfirmsOnlyALengthThatCoversItsAcknowledgedBytes(t *testing.T) {
 	t.Parallel()
 	for _, isRolledBack := range []bool{false, true} {
 		runFixture(t, func(t *testing.T, f *fixture) {
-			last, id, disks, content := f.writeTwoBatches()
+			last, id, disks, _ := f.writeFiveCopies()
 			f.committedOffsets.Store(last.Segments[0].Offset, nil)
-			f.WaitUntil(time.Second, func() bool { return f.countCopies(id, content) == 5 })
 			for _, disk := range disks {
 				if isRolledBack {
 					f.TruncateReplica(disk, id, 8192)
@@ -179,9 +175,8 @@ func TestScrubWaitsForACrashedWriterThatIsNotYetDown(t *testing.T) {
 	t.Parallel()
 	for _, isLost := range []bool{false, true} {
 		runFixture(t, func(t *testing.T, f *fixture) {
-			last, id, disks, content := f.writeTwoBatches()
+			last, id, disks, _ := f.writeFiveCopies()
 			f.committedOffsets.Store(last.Segments[0].Offset, nil)
-			f.WaitUntil(time.Second, func() bool { return f.countCopies(id, content) == 5 })
 			f.stops[f.gateway]()
 			f.gateway.Kill()
 			for _, disk := range disks {

@@ -35,9 +35,7 @@ func TestOneIntactReplicaOfALargeExtentSurvivesRandomFaults(t *testing.T) {
 						f.committedOffsets.Store(segment.Offset, nil)
 					}
 				}
-				if random.IntN(2) == 0 {
-					time.Sleep(time.Second) // The writer makes the fifth copy.
-				}
+				hasLateFifthCopy := random.IntN(2) != 0
 				id, disks, content := f.describe(objects[0])
 				require.Greater(t, len(content), extent.MaxBatchSize+100_000)
 				intact := disks[random.IntN(4)]
@@ -47,6 +45,9 @@ func TestOneIntactReplicaOfALargeExtentSurvivesRandomFaults(t *testing.T) {
 				f.stops[f.leader]()
 				isCoordinatorRunning := false
 				f.kill(f.gateway)
+				if hasLateFifthCopy {
+					f.TruncateReplica(disks[4], id, int64(objects[len(objects)-6].Segments[0].Offset))
+				}
 				for index, disk := range disks {
 					size := len(f.ReadReplica(disk, id))
 					if size <= len(content) {

@@ -77,9 +77,8 @@ func TestExtentIsSealedAfterThePermanentLossOfItsWriteReplicas(t *testing.T) {
 	for _, failedCount := range []int{1, 2} {
 		t.Run(fmt.Sprint("failed=", failedCount), func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
-				last, id, disks, content := f.writeTwoBatches()
+				last, id, disks, content := f.writeFiveCopies()
 				f.committedOffsets.Store(last.Segments[0].Offset, nil)
-				f.WaitUntil(time.Second, func() bool { return f.countCopies(id, content) == 5 })
 				lost := f.getOwners(disks[:2])
 				f.kill(append(lost, f.gateway)...)
 				f.failDisks(disks[2 : 2+failedCount]...)

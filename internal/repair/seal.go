@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/repair/references"
 	"github.com/tyto-store/tyto/internal/repair/rows"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -143,22 +144,29 @@ func (c *coordinator) restoreLongestReplica(
 		Disk: examined[0], ExtentId: row.Id, Length: end, Sources: examined, SkipBelow: getAcknowledgedLength(row, lengths),
 		ToleratesFailedOverwrite: true, // No replica can be replaced before the length is recorded.
 	}
-	length, restoreError := c.client.Restore(ctx, request, onProgress)
-	if !extent.HasStatus(restoreError, extent.Status_STATUS_CORRUPT) ||
-		row.ReferenceEnd == nil && !row.HasFinalLength() && !isLengthFinal(plan.snapshot, row, lengths, length) {
-		return length, restoreError
+	for {
+		length, restoreError := c.client.Restore(ctx, request, onProgress)
+		if !extent.HasStatus(restoreError, extent.Status_STATUS_CORRUPT) || request.SkipBelow >= end ||
+			row.ReferenceEnd == nil && !row.HasFinalLength() && !isLengthFinal(plan.snapshot, row, lengths, length) {
+			return length, restoreError
+		}
+		// The disks cannot tell whether the last batches were acknowledged. A record that references one can.
+		err := c.prover.CheckTailReferences(ctx, row, examined, length, end)
+		live, isLive := errors.AsType[*references.LiveFrameError](err)
+		switch {
+		case err == nil:
+			return length, restoreError
+		case errors.Is(err, references.ErrUnknownOwner):
+			return length, errors.Join(restoreError, err)
+		case !isLive:
+			return 0, fmt.Errorf("check the frames of extent %v beyond offset %d: %w: %s", id, length, extent.ErrUnavailable, err.Error())
+		case live.End > request.SkipBelow && !failpoint.IsEnabled("keep-torn-write-after-live-frame"):
+			// A torn write may follow, which no replica could ever repair.
+			request.SkipBelow = live.End
+		default:
+			request.SkipBelow = end
+		}
 	}
-	// The disks cannot tell whether the last batches were acknowledged. A record that references one can.
-	switch err := c.prover.CheckTailReferences(ctx, row, examined, length, end); {
-	case err == nil:
-		return length, restoreError
-	case errors.Is(err, references.ErrUnknownOwner):
-		return length, errors.Join(restoreError, err)
-	case !errors.Is(err, references.ErrLiveFrame):
-		return 0, fmt.Errorf("check the frames of extent %v beyond offset %d: %w: %s", id, length, extent.ErrUnavailable, err.Error())
-	}
-	request.SkipBelow = end
-	return c.client.Restore(ctx, request, onProgress)
 }
 
 // extendWriteReplicas copies the end of the longest replica, examined[0], to the shorter ones before
@@ -209,14 +217,16 @@ func (c *coordinator) fenceReplicas(ctx context.Context, plan *planner, row *ext
 	return lengths
 }
 
-// getAcknowledgedLength returns a length below which no byte can be a torn write. A replica has at
-// most one batch that is not acknowledged.
+// getAcknowledgedLength returns a length below which no byte can be a torn write. A write replica has at
+// most one batch that is not acknowledged, and the other replicas receive none before the length is final.
 func getAcknowledgedLength(row *extent.Row, lengths fencedLengths) (acknowledged uint64) {
 	for disk, length := range lengths {
-		if !slices.Contains(row.WriteDisks, disk) && row.HasFinalLength() {
+		if slices.Contains(row.WriteDisks, disk) {
+			length -= min(length, extent.MaxBatchSize)
+		} else if row.HasFinalLength() {
 			continue // It may end with a batch that has been cut off.
 		}
-		acknowledged = max(acknowledged, extent.AlignDown(length-min(length, extent.MaxBatchSize)))
+		acknowledged = max(acknowledged, extent.AlignDown(length))
 	}
 	if row.HasFinalLength() {
 		return max(acknowledged, row.Length)

@@ -11,12 +11,41 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// writeTwoBatches leaves an open extent of 16 KiB, whose fifth copy has not been sent.
-func (f *fixture) writeTwoBatches() (last *extenttest.Object, id extent.ID, disks []topology.DiskID, content []byte) {
+// writeFiveCopies leaves an open extent of 16 KiB in two batches.
+func (f *fixture) writeFiveCopies() (last *extenttest.Object, id extent.ID, disks []topology.DiskID, content []byte) {
 	f.gateway.Write(5000)
 	last = f.gateway.Write(5000)
 	id, disks, content = f.describe(last)
+	require.Equal(f.t, 5, f.countCopies(id, content))
 	return last, id, disks, content
+}
+
+// writeTwoBatches is writeFiveCopies with an empty fifth copy, as a late disk leaves it when the gateway crashes.
+func (f *fixture) writeTwoBatches() (last *extenttest.Object, id extent.ID, disks []topology.DiskID, content []byte) {
+	last, id, disks, content = f.writeFiveCopies()
+	f.TruncateReplica(disks[4], id, 0)
+	return last, id, disks, content
+}
+
+func TestTornWriteAfterADamagedLiveFrameIsCutOff(t *testing.T) {
+	t.Parallel()
+	runFixture(t, func(t *testing.T, f *fixture) {
+		last, id, disks, content := f.writeTwoBatches()
+		f.committedOffsets.Store(last.Segments[0].Offset, nil)
+		f.gateway.Write(5000)
+		f.kill(f.gateway)
+		// Only disks[0] has the torn write, and only disks[1], which is absent, has the second batch intact.
+		for index, length := range []int{len(content), 8192, 8192, 0} {
+			f.TruncateReplica(disks[index+1], id, int64(length))
+		}
+		require.NoError(t, f.GetDisk(disks[0]).FlipBits(f.GetPath(disks[0], id), 8192+1000, int64(len(content)+1000)))
+		f.kill(f.GetOwner(disks[1]))
+		f.WaitUntil(10*time.Second, func() bool { return f.GetRow(id).HasFinalLength() })
+		require.Len(t, content, int(f.GetRow(id).Length))
+
+		f.restart(f.GetOwner(disks[1]), f.gateway)
+		f.WaitUntil(time.Minute, func() bool { return f.countReplicasWithPrefix(id, content) == 5 && f.getSummary().UnrecoverableCount == 0 })
+	})
 }
 
 func TestRestartedWritersExtentsAreSealedAtTheLongestReplica(t *testing.T) {
@@ -99,8 +128,7 @@ func TestCorruptionOfTheReachableReplicasDoesNotShortenAnExtent(t *testing.T) {
 func TestAcknowledgedBlockLostEverywhereIsNotTakenForATornWrite(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
-		last, id, disks, content := f.writeTwoBatches()
-		f.WaitUntil(time.Second, func() bool { return f.countCopies(id, content) == 5 })
+		last, id, disks, content := f.writeFiveCopies()
 		for _, disk := range disks {
 			require.NoError(t, f.GetDisk(disk).FlipBits(f.GetPath(disk, id), 1000))
 		}
@@ -140,7 +168,7 @@ func TestDamageWithoutAnAsyncReplicaIsCutOffOnlyIfNoRecordReferencesWhatFollows(
 func TestSilentWriterIsStoppedAndMovesOnWhenItReturns(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
-		first, id, _, expected := f.writeTwoBatches()
+		first, id, _, expected := f.writeFiveCopies()
 		f.downSince[f.gateway] = time.Now()
 		f.advance(3 * time.Second)
 		row := f.GetRow(id)
@@ -160,7 +188,7 @@ func TestSilentWriterIsStoppedAndMovesOnWhenItReturns(t *testing.T) {
 func TestExtentThatALiveWriterHasForgottenIsStoppedAfterItLosesACopy(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
-		_, id, disks, _ := f.writeTwoBatches()
+		_, id, disks, _ := f.writeFiveCopies()
 		forgotten := f.GetRow(id).CloneVT()
 		forgotten.Id++
 		require.NoError(t, f.Table.CreateExtent(t.Context(), forgotten))
@@ -196,9 +224,8 @@ func TestUnacknowledgedEndThatOnlyOneZoneHasIsNotRecorded(t *testing.T) {
 func TestLostBlockDoesNotPreventASealThatMustExtendTheOtherZone(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
-		last, id, disks, content := f.writeTwoBatches()
+		last, id, disks, _ := f.writeFiveCopies()
 		f.committedOffsets.Store(last.Segments[0].Offset, nil)
-		f.WaitUntil(time.Second, func() bool { return f.countCopies(id, content) == 5 })
 		f.kill(f.gateway)
 		for index, disk := range disks {
 			require.NoError(t, f.GetDisk(disk).FlipBits(f.GetPath(disk, id), 1000))

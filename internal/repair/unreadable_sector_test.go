@@ -81,14 +81,14 @@ func TestSectorThatStaysUnreadableDoesNotBlockASeal(t *testing.T) {
 	for name, indexRange := range map[string][2]int{"longest replica": {0, 1}, "other zone": {2, 4}} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
-				last, id, disks, content := f.writeTwoBatches()
+				last, id, disks, content := f.writeFiveCopies()
 				var previousLength int
 				for len(content) < 2<<20 { // A restore writes the sector and the last batch separately.
 					last, previousLength = f.gateway.Write(60_000), len(content)
 					require.Equal(t, id, last.GetExtent())
 					content = f.ReadReplica(disks[0], id)
 				}
-				for _, shorter := range disks[1:4] {
+				for _, shorter := range disks[1:] {
 					f.TruncateReplica(shorter, id, int64(previousLength))
 				}
 				damaged := disks[indexRange[0]:indexRange[1]]

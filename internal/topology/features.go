@@ -59,8 +59,6 @@ const (
 	FeatureVersionConditions
 	// FeatureChangeBudget is the request that precedes a split or a merge.
 	FeatureChangeBudget
-	// FeatureAwaitedFifthCopy is a batch in the fifth copy that has not been acknowledged.
-	FeatureAwaitedFifthCopy
 	featureCount
 )
 
@@ -88,7 +86,6 @@ var featureVersions = [featureCount]uint32{
 	FeatureCallResults:         5,
 	FeatureVersionConditions:   5,
 	FeatureChangeBudget:        5,
-	FeatureAwaitedFifthCopy:    5,
 }
 
 // GetVersion returns the first protocol version that has the feature.

@@ -5,7 +5,7 @@
 | Limit | Result | Why it stays |
 |---|---|---|
 | A zone and two journal disks leave four voters | `TestKnownIssueZoneAndTwoJournalDisksStopTheShards` | The five lost voters may be the only ones with a write. It takes 15 voters to tolerate that, and so five nodes in each zone |
-| A zone and two data disks before the fifth copy exists | `TestKnownIssueZoneAndTwoDisksBeforeTheFifthCopyLoseAnObject` | Beyond a zone and a disk. The acknowledgment would have to wait for the third zone, which may be down |
+| A zone and two data disks before the fifth copy exists | `TestKnownIssueZoneAndTwoDisksBeforeTheFifthCopyLoseAnObject` | [Fixed later](fifth-copy.md). Beyond a zone and a disk. The acknowledgment would have to wait for the third zone, which may be down |
 | Five of nine voters can lie in two zones | No bug | Writes must continue with a zone down, and a zone plus a disk hold at most four of the five |
 | After `tyto recover` with five voters or fewer, one zone can be a majority | [Fixed later](../bugs/rebuilt-shard-commits-in-one-zone.md) | The rebuild and the controller would both have to leave a survivor out, or commits need a rule for zones beside Raft's majority. A rebuild from one zone must still serve. See [the later attempt](../bugs/rebuilt-zone-rollback.md) |
 | Unread damage waits for the scrub, and a down zone's copies for 2 h | No bug: `TestObjectWithUnnoticedDamageSurvivesTheLossOfAZoneAndADisk` | Five copies cover one damaged replica besides a zone and a disk, and a third copy is made at once |

@@ -26,6 +26,8 @@ func TestDiskRules(t *testing.T) {
 func TestAppendRules(t *testing.T) {
 	checkMutants(t, []mutant{
 		{failpoint: "append-to-open-file-after-fence", directory: "internal/extent/store", run: "TestAppendNoticesAChangeOfItsOpenFile"},
+		{failpoint: "acknowledge-before-fifth-copy", directory: "internal/extent/writer", run: "TestWriteReturnsWithFiveCopiesAlthoughTheThirdZoneIsSlower"},
+		{failpoint: "keep-torn-write-after-live-frame", directory: "internal/repair", run: "TestTornWriteAfterADamagedLiveFrameIsCutOff"},
 		{failpoint: "await-fifth-copy-of-crashed-writer", directory: "internal/repair", run: "TestTimeUntilTheFifthCopyIsBounded/gateway_is_down"},
 		{failpoint: "reuse-offset-of-lost-hedge", directory: "internal/extent/writer", run: "TestEarlyHedgeAvoidsAStall"},
 	})

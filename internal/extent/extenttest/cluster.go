@@ -316,7 +316,7 @@ func RunCluster(t *testing.T, test func(t *testing.T, cluster *Cluster, gateway 
 	})
 }
 
-// WriteFiveCopies waits for the fifth copy too.
+// WriteFiveCopies waits until a reader asks the fifth copy like the others.
 func WriteFiveCopies(gateway *Node, size int) *Object {
 	object := gateway.Write(size)
 	time.Sleep(time.Second)

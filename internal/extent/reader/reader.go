@@ -79,7 +79,7 @@ type blockRange struct {
 	segment *extent.Segment
 	first   int // The index in the segment.
 	count   int
-	// isNew is set if the fifth copy probably lacks the blocks.
+	// isNew is set if the fifth copy may lack the blocks.
 	isNew bool
 	// isStreamed is set for a part of a long range.
 	isStreamed bool

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// asyncReplicaLag is the age below which a write is usually missing from the fifth copy.
+	// asyncReplicaLag is the age below which a write may be missing from the fifth copy, and is in the memory of the other four.
 	asyncReplicaLag = 2 * extent.AsyncReplicaDelay
 	// maxSliceMisses is how many slices of one block are fetched before the whole block is. Even if that is never
 	// read again, it adds at most 4 KiB to each of them.

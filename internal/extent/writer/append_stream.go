@@ -23,8 +23,6 @@ type streamProfile struct {
 	maxLateDelay, lateMargin time.Duration
 	// hedgesEarly enables the early hedges of hedgePolicy.
 	hedgesEarly bool
-	// fifthCopyTimeout is the least time for which an attempt waits for its fifth copy.
-	fifthCopyTimeout time.Duration
 	// asyncReplicaTimeout is how long the append stream waits for a fifth copy that has fallen far behind.
 	asyncReplicaTimeout time.Duration
 }
@@ -32,17 +30,12 @@ type streamProfile struct {
 var (
 	smallProfile = streamProfile{
 		class: rpc.ClassData, maxBatchBytes: 2 << 20, maxLateDelay: 150 * time.Millisecond, lateMargin: 20 * time.Millisecond, hedgesEarly: true,
-		fifthCopyTimeout: 150 * time.Millisecond,
 	}
 	bulkProfile = streamProfile{
 		class: rpc.ClassBulk, maxBatchBytes: extent.MaxSegmentSize + extent.BlockSize, maxLateDelay: 400 * time.Millisecond, asyncReplicaTimeout: 500 * time.Millisecond,
-		fifthCopyTimeout: 400 * time.Millisecond,
 	}
 	// Compaction does not hedge: its delays come from the throttle, and each piece has a timeout.
-	backgroundProfile = streamProfile{
-		class: rpc.ClassBackground, maxBatchBytes: 1 << 20, maxLateDelay: extentLease, asyncReplicaTimeout: 2 * time.Second,
-		fifthCopyTimeout: 2 * time.Second,
-	}
+	backgroundProfile = streamProfile{class: rpc.ClassBackground, maxBatchBytes: 1 << 20, maxLateDelay: extentLease, asyncReplicaTimeout: 2 * time.Second}
 )
 
 const (
@@ -208,7 +201,7 @@ func (s *appendStream) hedgeEarly(slow *attempt, now time.Time) time.Time {
 	}
 	responses := slow.getResponses()
 	delay, isAllowed := s.policy.getHedgeDelay(&responses, len(slow.data))
-	if !isAllowed || responses.isDurable() || s.attemptCount >= maxAttempts {
+	if !isAllowed || s.attemptCount >= maxAttempts {
 		return time.Time{}
 	} else if hedgeAt := slow.startedAt.Add(delay); now.Before(hedgeAt) {
 		return hedgeAt
@@ -243,7 +236,7 @@ func (s *appendStream) getFailure() error {
 
 func (s *appendStream) failBatch(err error) {
 	for _, request := range s.batch {
-		request.completeRequest(nil, nil, err)
+		request.completeRequest(appendResult{err: err})
 	}
 }
 
@@ -261,10 +254,7 @@ func (s *appendStream) listMissingDisks() (disks []topology.DiskID) {
 func (s *appendStream) takeIdleExtent(excluded []topology.DiskID) *openExtent {
 	bestPenalty, bestIndex := penaltyUnusable+1, -1
 	s.retireIdleExtents(func(idle *openExtent) bool {
-		if s.isBackground() {
-			return idle.isExhausted() || idle.hasUsedReserveShare()
-		}
-		return idle.isExhausted() || idle.hasNeedlessLag()
+		return idle.isExhausted() || idle.hasAvoidableLag() || s.isBackground() && idle.hasUsedReserveShare()
 	})
 	for index, idle := range s.idleExtents {
 		if bestPenalty == 0 || idle.hasWriteDisk(excluded) {
@@ -339,7 +329,6 @@ func (s *appendStream) startAttempt(target *openExtent) {
 	}
 	started := &attempt{extent: target, requests: slices.Clone(s.batch), data: data, startedAt: now, checkAt: now.Add(s.policy.getCheckDelay(len(data)))}
 	s.attempts, s.attemptCount = append(s.attempts, started), s.attemptCount+1
-	s.startFifthCopy(started)
 	onResult := func(disk topology.DiskID, err error) {
 		if err != nil {
 			s.recordError(disk, err)
@@ -369,16 +358,12 @@ func (s *appendStream) recordError(disk topology.DiskID, err error) {
 // markLateAttempts abandons the late attempts that no request waits for. It returns when another one can become late or slow.
 func (s *appendStream) markLateAttempts(now time.Time) (wakeAt time.Time) {
 	for index, pending := range s.attempts {
-		responses := pending.getResponses()
-		if responses.isDurable() {
-			wakeAt = getEarlierTime(wakeAt, s.getFifthDeadline(pending, &responses))
-			continue
-		}
 		if pending.isLate {
 			continue
 		}
 		lateAt := pending.checkAt
 		if !now.Before(lateAt) {
+			responses := pending.getResponses()
 			lateAt = pending.startedAt.Add(s.policy.getLateDelay(&responses, index, pending.isAwaited()))
 		}
 		if pending.isLate = !now.Before(lateAt); pending.isLate {
@@ -399,9 +384,6 @@ func (s *appendStream) finishAttempts() {
 		if responses.err == nil && !responses.isDurable() {
 			continue
 		}
-		if responses.err == nil && responses.isFifthPending && time.Now().Before(s.getFifthDeadline(finished, &responses)) {
-			continue
-		}
 		s.attempts, index = slices.Delete(s.attempts, index, index+1), -1
 		if responses.err == nil && finished.extent.hasOutlivedLease() {
 			responses.err = fmt.Errorf("extent %v is older than %v", extent.ID(finished.extent.row.Id), extentLease)
@@ -410,9 +392,9 @@ func (s *appendStream) finishAttempts() {
 			s.failAttempt(finished, responses.err)
 			continue
 		}
-		s.rateDisks(responses.mergeFifthResponse(finished.extent.asyncReplica.disk))
+		s.rateDisks(&responses)
 		s.policy.addSample(responses.getLastLatency(), len(finished.data))
-		s.acknowledgeAttempt(finished, &responses)
+		s.acknowledgeAttempt(finished, responses.getLastLatency())
 		s.addIdleExtent(finished.extent)
 		if !s.profile.hedgesEarly {
 			s.abandonAttempts(func(pending *attempt) bool { return !pending.isAwaited() })
@@ -447,7 +429,7 @@ func (s *appendStream) rateDisks(durable *responses) {
 
 // acknowledgeAttempt adds a durable batch to the length of its extent, and completes the requests that still wait. The
 // other frames are garbage from the start.
-func (s *appendStream) acknowledgeAttempt(durable *attempt, responses *responses) {
+func (s *appendStream) acknowledgeAttempt(durable *attempt, latency time.Duration) {
 	target, metrics := durable.extent, &s.writer.metrics
 	offset, isAwaited := target.length, durable.isAwaited()
 	if isAwaited || !failpoint.IsEnabled("reuse-offset-of-lost-hedge") {
@@ -456,17 +438,17 @@ func (s *appendStream) acknowledgeAttempt(durable *attempt, responses *responses
 	if target.acknowledgedLength.Store(target.length); offset == 0 {
 		s.writer.currentExtents.Store(target, nil)
 	}
+	s.spareBuffer = durable.data
+	fifthCopy := target.asyncReplica.add(&s.spareBuffer, s.profile, latency)
 	target.references.Add(int64(len(durable.requests)))
-	completedCount := len(durable.requests)
 	for _, request := range durable.requests {
 		segment := &extent.Segment{ExtentId: target.row.Id, Offset: offset, Length: uint32(request.length), Disks: target.row.Disks, Start: request.start}
 		target.sampler.add(&request.owner, offset, uint64(request.getFrameSize()))
 		offset += uint64(request.getFrameSize())
 		target.heldBytes.Add(int64(request.getFrameSize()))
-		if !request.completeRequest(segment, target, nil) {
+		if !request.completeRequest(appendResult{segment: segment, extent: target, fifthCopy: fifthCopy}) {
 			target.releaseFrame(request.getFrameSize())
 			metrics.duplicateFrames.Inc()
-			completedCount--
 		}
 	}
 	if s.profile.class == rpc.ClassBulk {
@@ -475,8 +457,6 @@ func (s *appendStream) acknowledgeAttempt(durable *attempt, responses *responses
 	metrics.batches.Inc()
 	metrics.frames.Add(float64(len(durable.requests)))
 	metrics.bytes.Add(float64(len(durable.data)))
-	s.spareBuffer = durable.data
-	s.finishFifthCopy(durable, responses, completedCount)
 	if isAwaited {
 		s.resetAttemptCount()
 	}

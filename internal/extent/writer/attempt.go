@@ -44,10 +44,6 @@ type responses struct {
 	latencies    []time.Duration
 	// err is the first error.
 	err error
-
-	// The fifth disk is in none of the fields above. fifthLatency is valid if hasFifthCopy is set.
-	isFifthPending, hasFifthCopy bool
-	fifthLatency                 time.Duration
 }
 
 // addResponse reports whether the append stream must examine the attempt.

@@ -1,108 +1,114 @@
 package writer
 
 import (
-	"slices"
+	"context"
+	"sync"
 	"time"
 
-	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/health"
 	"github.com/tyto-store/tyto/internal/failpoint"
-	"github.com/tyto-store/tyto/internal/flow"
-	"github.com/tyto-store/tyto/internal/topology"
+	"github.com/tyto-store/tyto/internal/rpc"
 )
 
-// An attempt also goes to the disk in the third zone, and completes when that has synced it too. Four copies suffice
-// only if that disk is unusable, fails or is late. The asyncReplica then takes over, and the append stream moves to
-// an extent with a healthy fifth disk. See journal/decisions/fifth-copy.md.
+// A write returns once the disk in the third zone has synced it too. Four copies suffice only if that disk fails or is
+// late, and the append stream then moves to an extent with a healthy one. See journal/decisions/fifth-copy.md.
 
-// fifthDelayFactor times the latency of the write replicas is not late, because the load delays all disks.
-const fifthDelayFactor = 4
+const (
+	// fifthDelayFactor times the latency of the write replicas is not late, because the load delays all disks.
+	fifthDelayFactor = 4
+	// slowFifthTimeout replaces streamProfile.maxLateDelay for a disk that is known to be slow, as in a silent zone.
+	slowFifthTimeout = 20 * time.Millisecond
+)
 
-// getFifthCondition returns health.Down while a node of release 0.4 could seal the extent, because it takes every byte
-// of the fifth copy for acknowledged.
-func (e *openExtent) getFifthCondition(now time.Time) health.Condition {
-	snapshot := e.writer.config.View.Snapshot()
-	if !snapshot.Supports(topology.FeatureAwaitedFifthCopy) || failpoint.IsEnabled("acknowledge-before-fifth-copy") {
-		return health.Down
-	}
-	disk, _ := snapshot.FindDisk(e.asyncReplica.disk)
-	return e.writer.allocator.getCondition(disk, now)
+// fifthCopyWait is shared by the writes in one append to the fifth disk. A nil one has ended without a copy.
+type fifthCopyWait struct {
+	// writeLatency is what the write replicas took for the first of those writes.
+	writeLatency time.Duration
+	timer        *time.Timer
+	once         sync.Once
+	done         chan struct{}
+	// isSynced is valid after done is closed.
+	isSynced bool
 }
 
-// isFifthCopyCurrent reports whether the fifth disk has synced every acknowledged batch.
-func (e *openExtent) isFifthCopyCurrent() bool {
-	return e.asyncReplica.acknowledgedLength.Load() == e.length
+// startWaitLocked returns a wait that ends when the fifth disk is late.
+func (f *asyncReplica) startWaitLocked(profile *streamProfile, writeLatency time.Duration) *fifthCopyWait {
+	wait := &fifthCopyWait{writeLatency: writeLatency, done: make(chan struct{})}
+	timeout := profile.maxLateDelay
+	if profile.class != rpc.ClassBackground && f.writer.health.GetCondition(f.disk, time.Now()) != health.Healthy {
+		timeout = slowFifthTimeout
+	}
+	wait.timer = time.AfterFunc(max(timeout, fifthDelayFactor*writeLatency), func() {
+		_, node := f.writer.config.View.Snapshot().FindDisk(f.disk)
+		f.writer.health.RecordTimeout(node, timeoutPenalty)
+		f.isLate.Store(true)
+		wait.setResult(false)
+	})
+	return wait
 }
 
-// hasNeedlessLag reports whether the fifth copy is behind although its disk is healthy, so that a new extent would have one.
-func (e *openExtent) hasNeedlessLag() bool {
-	return !e.isFifthCopyCurrent() && e.getFifthCondition(time.Now()) == health.Healthy
-}
-
-// startFifthCopy sends started to the fifth disk, unless that cannot take it now.
-func (s *appendStream) startFifthCopy(started *attempt) {
-	target, worstCondition := started.extent, health.Slow
-	if s.isBackground() {
-		worstCondition = health.Full
-	}
-	if !target.isFifthCopyCurrent() || target.getFifthCondition(started.startedAt) > worstCondition {
-		return
-	}
-	started.responses.isFifthPending = true
-	request := target.asyncReplica.buildRequest(target.length, started.data, s.isBackground())
-	address := s.writer.client.FindAddress(request.Disk)
-	method := extent.AppendMethod.WithClass(s.profile.class)
-	method.Go(s.writer.config.Transport, address, request, appendTimeout, func(response *extent.ReplicaResponse, err error) {
-		err = extent.CheckStatus(target.asyncReplica.disk, response.GetStatus(), err)
-		if err != nil {
-			s.recordError(target.asyncReplica.disk, err)
-		}
-		if started.addFifthResponse(err, time.Now()) {
-			flow.Notify(s.signal)
-		}
+func (w *fifthCopyWait) setResult(isSynced bool) {
+	w.once.Do(func() {
+		w.isSynced = isSynced
+		close(w.done)
 	})
 }
 
-// addFifthResponse reports whether the append stream must examine the attempt.
-func (a *attempt) addFifthResponse(err error, now time.Time) bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.responses.isFifthPending = false
-	a.responses.hasFifthCopy = err == nil
-	a.responses.fifthLatency = now.Sub(a.startedAt)
-	return a.responses.isDurable()
+// finishWait takes the result of the append.
+func (w *fifthCopyWait) finishWait(isSynced bool) {
+	if w != nil {
+		w.timer.Stop()
+		w.setResult(isSynced)
+	}
 }
 
-// getFifthDeadline returns when pending completes without its fifth copy. durable must have all write replicas.
-func (s *appendStream) getFifthDeadline(pending *attempt, durable *responses) time.Time {
-	return pending.startedAt.Add(max(s.profile.fifthCopyTimeout, fifthDelayFactor*durable.getLastLatency()))
+func (w *fifthCopyWait) isDone() bool {
+	if w == nil {
+		return true
+	}
+	select {
+	case <-w.done:
+		return true
+	default:
+		return false
+	}
 }
 
-// finishFifthCopy follows the acknowledgment of finished, which completedCount requests have waited for.
-func (s *appendStream) finishFifthCopy(finished *attempt, durable *responses, completedCount int) {
-	replica := &finished.extent.asyncReplica
-	if durable.hasFifthCopy {
-		replica.acknowledgedLength.Store(finished.extent.length)
-		return
+// waitForFifthCopies takes durable requests, and counts their write if one of them keeps four copies.
+func waitForFifthCopies(ctx context.Context, requests []*appendRequest) error {
+	var incomplete *appendRequest
+	for _, request := range requests {
+		wait := request.fifthCopy
+		if !wait.isDone() && !failpoint.IsEnabled("acknowledge-before-fifth-copy") {
+			select {
+			case <-wait.done:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		if wait == nil || !wait.isDone() || !wait.isSynced {
+			incomplete = request
+		}
 	}
-	s.writer.metrics.fourCopyFrames.Add(float64(completedCount))
-	// The throttle can delay a background append.
-	if durable.isFifthPending && !s.isBackground() {
-		_, node := s.writer.config.View.Snapshot().FindDisk(replica.disk)
-		s.writer.health.RecordTimeout(node, timeoutPenalty)
+	if incomplete != nil {
+		incomplete.extent.writer.metrics.fourCopyWrites.Inc()
 	}
-	replica.add(&s.spareBuffer, s.profile)
+	return nil
 }
 
-// mergeFifthResponse returns r with the response of fifthDisk among those of the write replicas, to rate all alike.
-// The other rules leave it out: it usually comes from the writer's own node, and so says nothing about the network.
-func (r *responses) mergeFifthResponse(fifthDisk topology.DiskID) *responses {
-	if !r.hasFifthCopy {
-		return r
+// rateFifthDisk compares the latency of an append with that of the write replicas, as rateDisks does among those.
+func (f *asyncReplica) rateFifthDisk(profile *streamProfile, latency, writeLatency time.Duration) {
+	compared := responses{latencies: []time.Duration{writeLatency, latency}}
+	if profile.class == rpc.ClassData {
+		f.writer.health.AddWaitTime(f.disk, compared.getWaitTimeChange(1), lagPenalty)
 	}
-	index, _ := slices.BinarySearch(r.latencies, r.fifthLatency)
-	return &responses{
-		acknowledged: slices.Insert(slices.Clip(r.acknowledged), index, fifthDisk),
-		latencies:    slices.Insert(slices.Clip(r.latencies), index, r.fifthLatency),
+	if profile.class != rpc.ClassBackground {
+		f.writer.health.RecordLag(f.disk, compared.getLag(1), lagPenalty)
 	}
+}
+
+// hasAvoidableLag reports whether writes do not wait for the fifth copy although its disk is healthy again.
+func (e *openExtent) hasAvoidableLag() bool {
+	replica := &e.asyncReplica
+	return (replica.isLate.Load() || replica.hasFailed()) && e.writer.health.GetCondition(replica.disk, time.Now()) == health.Healthy
 }

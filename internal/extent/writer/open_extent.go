@@ -9,7 +9,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
-	"github.com/tyto-store/tyto/internal/extent/health"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -92,8 +91,7 @@ func (e *openExtent) isObsolete(snapshot *topology.Snapshot) bool {
 
 // needsRepair reports whether repair, which waits for a final length, could add a missing copy now.
 func (e *openExtent) needsRepair() bool {
-	return e.isObsolete(e.writer.config.View.Snapshot()) ||
-		e.asyncReplica.hasFailed() && e.writer.health.GetCondition(e.asyncReplica.disk, time.Now()) == health.Healthy
+	return e.isObsolete(e.writer.config.View.Snapshot()) || e.hasAvoidableLag()
 }
 
 // hasWriteDisk reports whether any of disks acknowledges the extent's appends.

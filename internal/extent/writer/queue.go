@@ -23,10 +23,15 @@ type appendRequest struct {
 	// isComplete is set by whichever comes first: the append stream with a result, or the caller giving up.
 	isComplete atomic.Bool
 	done       chan struct{}
-	// The result, valid after done is closed. The caller owns one reference to extent.
-	segment *extent.Segment
-	extent  *openExtent
-	err     error
+	appendResult
+}
+
+// appendResult is valid after appendRequest.done is closed. The caller owns one reference to extent.
+type appendResult struct {
+	segment   *extent.Segment
+	extent    *openExtent
+	fifthCopy *fifthCopyWait
+	err       error
 }
 
 func (r *appendRequest) getFrameSize() int { return extent.GetFrameSize(r.length, len(r.owner.Key)) }
@@ -34,17 +39,17 @@ func (r *appendRequest) getFrameSize() int { return extent.GetFrameSize(r.length
 func (r *appendRequest) isPending() bool { return !r.isComplete.Load() }
 
 // completeRequest delivers a result, and reports whether the caller is still waiting for it.
-func (r *appendRequest) completeRequest(segment *extent.Segment, target *openExtent, err error) bool {
+func (r *appendRequest) completeRequest(result appendResult) bool {
 	if r.isComplete.Swap(true) {
 		return false
 	}
-	r.segment, r.extent, r.err = segment, target, err
+	r.appendResult = result
 	close(r.done)
 	return true
 }
 
 // abandon gives up on the request, and reports whether it had no result yet.
-func (r *appendRequest) abandon() bool { return r.completeRequest(nil, nil, context.Canceled) }
+func (r *appendRequest) abandon() bool { return r.completeRequest(appendResult{err: context.Canceled}) }
 
 func (r *appendRequest) isDurable() bool {
 	select {
@@ -59,7 +64,7 @@ func (r *appendRequest) wait(ctx context.Context) error {
 	select {
 	case <-r.done:
 	case <-ctx.Done():
-		r.completeRequest(nil, nil, ctx.Err())
+		r.completeRequest(appendResult{err: ctx.Err()})
 		<-r.done
 	}
 	return r.err
@@ -86,7 +91,7 @@ func (q *appendQueue) submit(owner extent.Owner, start uint64, blocks [][]byte) 
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isClosed {
-		request.completeRequest(nil, nil, errWriterClosed)
+		request.completeRequest(appendResult{err: errWriterClosed})
 		return request
 	}
 	q.requests, q.queuedBytes = append(q.requests, request), q.queuedBytes+request.getFrameSize()
@@ -147,7 +152,7 @@ func (q *appendQueue) close() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, request := range q.requests {
-		request.completeRequest(nil, nil, errWriterClosed)
+		request.completeRequest(appendResult{err: errWriterClosed})
 	}
 	q.requests, q.queuedBytes, q.isClosed = nil, 0, true
 }

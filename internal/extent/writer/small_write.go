@@ -50,8 +50,15 @@ func (w *Writer) startSmallWrite(owner extent.Owner, data []byte) *SmallWrite {
 	return &SmallWrite{w, w.smallQueue.submit(owner, 0, blocks)}
 }
 
-// IsDone reports whether the write has a result.
-func (s *SmallWrite) IsDone() bool { return !s.request.isPending() }
+// IsDone reports whether Wait would return at once.
+func (s *SmallWrite) IsDone() bool {
+	select {
+	case <-s.request.done:
+		return s.request.fifthCopy.isDone()
+	default:
+		return false
+	}
+}
 
 // Wait returns once the bytes are durable (I9). If ctx ends first, it abandons the write.
 func (s *SmallWrite) Wait(ctx context.Context) (*Written, error) {

@@ -94,7 +94,7 @@ type writerMetrics struct {
 	asyncReplicaLag                                           prometheus.Histogram
 	batches, frames, bytes, failovers, abandonedAsyncReplicas prometheus.Counter
 	relayedBytes, bypassedRelays                              prometheus.Counter
-	hedges, duplicateFrames, fourCopyFrames                   prometheus.Counter
+	hedges, duplicateFrames, fourCopyWrites                   prometheus.Counter
 }
 
 // New starts a writer, which allocates its standby extents in the background.
@@ -121,12 +121,12 @@ func New(config Config) *Writer {
 			bypassedRelays:         extent.NewCounter(config.Registerer, "bypassed_relays", "Appends that were sent directly after their relay had failed or was late."),
 			hedges:                 extent.NewCounter(config.Registerer, "hedged_appends", "Appends that were among the slowest, and went to a second extent too."),
 			duplicateFrames:        extent.NewCounter(config.Registerer, "duplicate_frames", "Written frames that no write needed any more."),
-			fourCopyFrames:         extent.NewCounter(config.Registerer, "four_copy_frames", "Frames that were acknowledged before their fifth copy."),
+			fourCopyWrites:         extent.NewCounter(config.Registerer, "four_copy_writes", "Writes that did not get their fifth copy before they returned."),
 			abandonedAsyncReplicas: extent.NewCounter(config.Registerer, "abandoned_fifth_copies", "Extents whose fifth copy was left to repair."),
 			asyncReplicaLag: promauto.With(config.Registerer).NewHistogram(prometheus.HistogramOpts{
 				Name:    "tyto_extent_fifth_copy_lag_seconds",
 				Help:    "Time for which the oldest bytes of an append to the fifth copy had four copies.",
-				Buckets: []float64{0.1, 0.21, 0.25, 0.5, 1, 5},
+				Buckets: []float64{0.001, 0.005, 0.02, 0.1, 0.21, 0.25, 0.5, 1, 5},
 			}),
 		},
 	}
@@ -232,6 +232,9 @@ func collect(ctx context.Context, requests []*appendRequest) (*Written, error) {
 		}
 		written.Segments = append(written.Segments, request.segment)
 		written.frames = append(written.frames, heldFrame{request.extent, request.getFrameSize()})
+	}
+	if firstError == nil {
+		firstError = waitForFifthCopies(ctx, requests)
 	}
 	if firstError != nil {
 		written.Release()

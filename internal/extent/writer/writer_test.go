@@ -233,9 +233,9 @@ func TestExtentStaysOpenUntilItsWritesAreReleased(t *testing.T) {
 
 func TestClosedRowNamesAMissingAsyncReplica(t *testing.T) {
 	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
-		object := gateway.Write(100)
-		fifth := object.Segments[0].Disks[4]
+		fifth := gateway.Write(100).Segments[0].Disks[4]
 		cluster.GetDisk(fifth).SetFull(true)
+		object := gateway.Write(100)
 		cluster.WaitUntil(35*time.Second, func() bool { return cluster.GetRow(object.GetExtent()).HasFinalLength() })
 		require.Equal(t, []topology.DiskID{fifth}, cluster.GetRow(object.GetExtent()).IncompleteDisks)
 	})

@@ -43,11 +43,18 @@ func NewProver(config Config, getLossState func(context.Context) LossState) *Pro
 	}
 }
 
-// CheckTailReferences returns ErrLiveFrame if a record references a frame from start to end on disks, and
+// LiveFrameError is an ErrLiveFrame that shows the bytes below End to have been acknowledged. Later ones may be live too.
+type LiveFrameError struct{ End uint64 }
+
+func (e *LiveFrameError) Error() string { return ErrLiveFrame.Error() }
+
+func (e *LiveFrameError) Unwrap() error { return ErrLiveFrame }
+
+// CheckTailReferences returns a LiveFrameError if a record references a frame from start to end on disks, and
 // ErrUnknownOwner if that takes a reference scan. A frame whose header or key lies beyond end is a torn write.
 func (p *Prover) CheckTailReferences(ctx context.Context, row *extent.Row, disks []topology.DiskID, start, end uint64) error {
 	if row.GetReferenceEnd() > start {
-		return ErrLiveFrame
+		return &LiveFrameError{End: row.GetReferenceEnd()}
 	}
 	// A reference scan compares locations only, so it misses the source of a lost relocation.
 	damageEnd, err := p.checkOwners(ctx, &extent.Replicated, extent.ID(row.Id), disks, start, end, func([]*extent.Frame) {})
@@ -142,8 +149,10 @@ func (p *Prover) checkOwners(ctx context.Context, layout extent.Layout, id exten
 		if err == nil {
 			err = p.config.Client.MarkLostRelocations(ctx, p.config.GetRow, frames, isLive)
 		}
-		if slices.Contains(isLive, true) {
-			return ErrLiveFrame
+		for index, isReferenced := range slices.Backward(isLive) {
+			if frame := frames[index]; isReferenced {
+				return &LiveFrameError{End: frame.Offset + uint64(extent.GetFrameSize(int(frame.Length), len(frame.Owner.Key)))}
+			}
 		}
 		if err == nil {
 			visitUnreferenced(frames)

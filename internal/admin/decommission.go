@@ -88,11 +88,12 @@ func (s *server) decommissionNode(request *http.Request, _ struct{}) (progress D
 	if count := summary.GetDrainingLastCopyCounts()[id]; count > 0 {
 		return progress, &control.RefusalError{Reason: fmt.Sprintf(
 			"node %s is down or has a failed disk, and may have the only copy of objects in %d extents: "+
-				"bring it back with its disks, or delete the objects that cannot be read, and repeat the command after a minute", node.Name, count)}
+				"bring it back with its disks, or delete the objects that cannot be read, and repeat the command after a minute. "+
+				"'tyto lost' lists them once this command has been run for every node that is gone", node.Name, count)}
 	}
 	progress.Reasons = listDrainReasons(reports, node, summary, err == nil)
 	isCurrent := err == nil && summary.MapVersion >= reports.Map.Version
-	if !isCurrent || progress.Voters > 0 || progress.Extents > 0 || hasDivergedStore(reports.Heartbeats[id]) {
+	if !isCurrent || progress.Voters > 0 || progress.Extents > 0 || findUnresolvedState(reports, node, summary) != "" {
 		return progress, nil
 	}
 	progress.Removed = true

@@ -25,15 +25,27 @@ var drainReasons = [...]string{
 		"Start the nodes that are down, or delete the objects that 'tyto lost' lists.",
 }
 
-func hasDivergedStore(heartbeat *control.HeartbeatRequest) bool {
-	return len(heartbeat.GetDivergedShards())+len(heartbeat.GetExcludedDivergedShards()) > 0
+// findUnresolvedState returns why the journal stores or the files of node may be needed although no row says so, or "".
+func findUnresolvedState(reports *control.ReportsResponse, node *topology.Node, summary *repair.Summary) string {
+	heartbeat := reports.Heartbeats[node.Id]
+	switch {
+	case len(heartbeat.GetDivergedShards())+len(heartbeat.GetExcludedDivergedShards()) > 0:
+		return "It has diverged: it holds writes that the cluster has lost. " +
+			`Follow "Diverged replicas" in docs/operations.md, or stop it to give those writes up.`
+	case heartbeat != nil && reports.Map.DeletionHold.IsUnresolved(node.Id):
+		return "Its journal stores have not been compared with the cluster's history. That takes seconds, unless it has lost one. " +
+			"To give their writes up, stop it or run 'tyto release-hold'."
+	case len(node.Disks) > 0 && (summary.HasUncheckedRebuild || summary.HasUncheckedRestart):
+		return "After 'tyto recover' or a restart of all nodes, the extent table may lack its files. The check ends with a scan of all records."
+	default:
+		return ""
+	}
 }
 
 // listDrainReasons returns DrainProgress.Reasons. isComplete is false if summary lacks some shards.
 func listDrainReasons(reports *control.ReportsResponse, node *topology.Node, summary *repair.Summary, isComplete bool) (reasons []string) {
-	if hasDivergedStore(reports.Heartbeats[node.Id]) {
-		reasons = append(reasons, "It has diverged: it holds writes that the cluster has lost. "+
-			`Follow "Diverged replicas" in docs/operations.md, or stop it to give those writes up.`)
+	if reason := findUnresolvedState(reports, node, summary); reason != "" {
+		reasons = append(reasons, reason)
 	}
 	ledShards := control.FindLedShards(reports.Heartbeats)
 	var leaderless []topology.ShardID

@@ -126,12 +126,12 @@ func TestLostZoneIsReplacedByFewerDisksThanItsCodeNeeds(t *testing.T) {
 	})
 }
 
-func TestDecommissionEndsWhileAnotherZoneIsDown(t *testing.T) {
+func TestDecommissionEndsWhileAnotherZoneAndANodeAreDown(t *testing.T) {
 	runWithEncodedObject(t, nineNodes, func(t *testing.T, cluster *testCluster) {
 		cluster.addEncodingNodes("a4")
-		down := cluster.stopNodes(zoneB)
+		require.NoError(t, cluster.putObject("b1", "bucket", "replicated", "other"))
+		down := cluster.stopNodes([]string{"b1", "b2", "b3", "c1"})
 		cluster.runFor(5 * time.Second)
-		require.NoError(t, cluster.putObject("a1", "bucket", "replicated", "other"))
 		cluster.decommissionNodes("a1")
 		require.Equal(t, "content", cluster.getContentOrError("a2", "bucket", "key"))
 		require.Equal(t, "other", cluster.getContentOrError("a2", "bucket", "replicated"))

@@ -13,7 +13,7 @@ const restartDowntime = time.Minute
 
 // listDrainingDisks returns the disks of draining nodes that row names.
 func (p *planner) listDrainingDisks(row *extent.Row) (disks []topology.DiskID) {
-	if !p.hasDrainingNode {
+	if len(p.drainingDisks) == 0 {
 		return nil
 	}
 	for _, listed := range [][]topology.DiskID{row.ListDataDisks(), row.Disks, row.UnexaminedDisks} {
@@ -129,22 +129,46 @@ func (s *Service) NeedsRewrite(row *extent.Row) bool {
 	return plan != nil && plan.needsRewrite(row)
 }
 
-// addDrainWaits counts row for each draining node that it needs.
+// getUnlistedDrainWait is getDrainWait for a disk that row does not name. A restored row lists only the disks that answered then.
+func (p *planner) getUnlistedDrainWait(row *extent.Row, disk topology.DiskID) DrainWait {
+	switch {
+	case p.isReachable(disk), isDiskFailed(p.snapshot, disk), row.IsUnreferenced():
+		return DrainWait_DRAIN_WAIT_NONE
+	case row.IsLengthUnconfirmed():
+		return DrainWait_DRAIN_WAIT_SEAL
+	case row.LacksReferencedBytes(), p.countIntactCopies(row) == 0:
+		return DrainWait_DRAIN_WAIT_INTACT_COPY
+	default:
+		return DrainWait_DRAIN_WAIT_NONE
+	}
+}
+
+// addDrainWaits counts row for each draining disk that it needs.
 func (s *scan) addDrainWaits(row *extent.Row, summary *Summary) {
-	for _, disk := range s.plan.listDrainingDisks(row) {
+	listed := s.plan.listDrainingDisks(row)
+	for _, disk := range listed {
 		wait := s.plan.getDrainWait(row, disk)
-		if wait == DrainWait_DRAIN_WAIT_NONE {
-			continue
-		}
 		if wait == DrainWait_DRAIN_WAIT_COPY && s.coordinator.isFailing(extent.ID(row.Id)) {
 			wait = DrainWait_DRAIN_WAIT_FAILING_COPY
 		}
-		_, node := s.plan.snapshot.FindDisk(disk)
-		summary.DrainingReplicaCounts[node.Id]++
-		summary.DrainingWaitMasks[node.Id] |= 1 << wait
-		if wait == DrainWait_DRAIN_WAIT_INTACT_COPY && !s.plan.isReachable(disk) {
-			summary.DrainingLastCopyCounts[node.Id]++
+		summary.addDrainWait(s.plan, disk, wait)
+	}
+	if row.IsRestored() {
+		for _, disk := range topology.SubtractDisks(s.plan.drainingDisks, listed) {
+			summary.addDrainWait(s.plan, disk, s.plan.getUnlistedDrainWait(row, disk))
 		}
+	}
+}
+
+func (s *Summary) addDrainWait(plan *planner, disk topology.DiskID, wait DrainWait) {
+	if wait == DrainWait_DRAIN_WAIT_NONE {
+		return
+	}
+	_, node := plan.snapshot.FindDisk(disk)
+	s.DrainingReplicaCounts[node.Id]++
+	s.DrainingWaitMasks[node.Id] |= 1 << wait
+	if wait == DrainWait_DRAIN_WAIT_INTACT_COPY && !plan.isReachable(disk) {
+		s.DrainingLastCopyCounts[node.Id]++
 	}
 }
 

@@ -60,7 +60,8 @@ type planner struct {
 	restartingNodes []topology.NodeID
 	// installedSlotCount is extent.CountInstalledFragmentSlots.
 	installedSlotCount int
-	hasDrainingNode    bool
+	// drainingDisks are those of the nodes that are being decommissioned, up or down.
+	drainingDisks []topology.DiskID
 	// wallTime is the argument of Row.IsRetained.
 	wallTime time.Time
 }
@@ -80,11 +81,13 @@ func newPlanner(snapshot *topology.Snapshot, getDowntime func(topology.NodeID) t
 		if downtime > writerGracePeriod {
 			p.absentWriters = append(p.absentWriters, node.Id)
 		}
-		p.hasDrainingNode = p.hasDrainingNode || node.Draining
 		if downtime > 0 && downtime <= restartDowntime {
 			p.restartingNodes = append(p.restartingNodes, node.Id)
 		}
 		for _, disk := range node.Disks {
+			if node.Draining {
+				p.drainingDisks = append(p.drainingDisks, disk.Id)
+			}
 			switch {
 			case disk.State == topology.DiskState_DISK_STATE_FAILED, downtime > grace, downtime > 0 && node.Draining:
 				p.disks[disk.Id] = diskLost
@@ -142,10 +145,8 @@ func (p *planner) countIntactCopies(row *extent.Row) int {
 	return row.GetLayout().CountCopies(p.snapshot, p.listIntactDisks(row))
 }
 
-// isDraining reports whether the node of disk is being decommissioned, up or down.
 func (p *planner) isDraining(disk topology.DiskID) bool {
-	_, node := p.snapshot.FindDisk(disk)
-	return node.GetDraining()
+	return slices.Contains(p.drainingDisks, disk)
 }
 
 // listRemainingDisks is listIntactDisks without the nodes that are being decommissioned.

@@ -266,3 +266,23 @@ func TestExtentOnFiveFailedDisksIsReportedUntilNoRecordReferencesIt(t *testing.T
 		require.True(t, f.GetRow(id).IsUnreferenced())
 	})
 }
+
+func TestDownNodeThatARestoredRowOmitsIsNotDrained(t *testing.T) {
+	t.Parallel()
+	runFixture(t, func(t *testing.T, f *fixture) {
+		object := f.writeClosed(5000)
+		f.committedOffsets.Store(object.Segments[0].Offset, nil)
+		id, disks, _ := f.describe(object)
+		holder := f.GetOwner(disks[0])
+		f.kill(holder)
+		f.deleteRowAndFiles(id, disks[1:])
+		require.NoError(t, f.services[f.leader].editor.RestoreRow(t.Context(), id, nil, 0))
+		f.drainNodes(holder)
+		f.advance(passInterval)
+		require.NotZero(t, f.getSummary().DrainingLastCopyCounts[holder.View.SelfID()])
+
+		f.committedOffsets.Clear()
+		f.advance(passInterval + 5*time.Second)
+		require.Zero(t, f.getSummary().DrainingReplicaCounts[holder.View.SelfID()])
+	})
+}

@@ -12,10 +12,13 @@
 | A deletion hold | Compaction did nothing under the hold. | It rewrites, and keeps the source. |
 | After the loss of an encoded extent | Every extent without a copy refused the command, and only compaction could delete its row. | A reference scan runs, and only a referenced extent refuses. |
 
-The command now prints the cause of each wait, and what ends it. It also waits for a running node that has diverged, which it used to remove with its writes.
+The command now prints the cause of each wait, and what ends it. Reading the code showed three ways in which it ended too early, and it now waits in each:
+a running node had diverged or was named by a deletion hold; the records had not been checked after a recovery or a restore; a node was down with the
+only copy of an extent whose restored row did not list it.
 [The decision](../decisions/repair-progress.md) has the options.
 
 **Cost.** A node that is down for over a minute during a decommission can cause a rewrite, in a zone without another spare disk.
 
 **Tests.** Those of `internal/node/encoded_decommission_test.go`, `TestDecommissionEndsWhileAnotherZoneIsDownAfterRandomFaults`,
+`TestDecommissionWaitsForUnresolvedState`, `TestDownNodeThatARestoredRowOmitsIsNotDrained`,
 `TestDecommissionWaitsForADiskWithRoomAndSaysSo`, `TestDecommissionPrintsEachReasonWhenItChanges`.

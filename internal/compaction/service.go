@@ -40,8 +40,6 @@ const (
 	// DefaultEncodeAfter and DefaultSnapshotWindow are the server's values of Config.EncodeAfter and Config.Retention.Window.
 	DefaultEncodeAfter    = time.Hour
 	DefaultSnapshotWindow = 30 * time.Minute
-	// minIdleEpochs is a day at the default interval, whatever the wall clocks say.
-	minIdleEpochs = 144
 
 	// These are multiples of Config.Interval.
 	callSweepIntervals   = 30

@@ -59,6 +59,8 @@ const (
 	FeatureVersionConditions
 	// FeatureChangeBudget is the request that precedes a split or a merge.
 	FeatureChangeBudget
+	// FeatureSessionTimes is the floors of sessions that are times, and the eviction by age.
+	FeatureSessionTimes
 	featureCount
 )
 
@@ -83,6 +85,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureLossSearch:          4,
 	FeatureStorageClasses:      4,
 	FeatureWrappedKeys:         5,
+	FeatureSessionTimes:        5,
 	FeatureCallResults:         5,
 	FeatureVersionConditions:   5,
 	FeatureChangeBudget:        5,

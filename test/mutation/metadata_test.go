@@ -8,6 +8,7 @@ import "testing"
 func TestExactlyOnceRules(t *testing.T) {
 	checkMutants(t, []mutant{
 		{failpoint: "apply-retried-command", directory: "internal/metadata/state"},
+		{failpoint: "start-session-at-learned-floor", directory: "internal/metadata/client", run: "TestFirstWriteOutlastsAFailoverAfterManySessions"},
 		{failpoint: "propose-ungated-command", directory: "internal/metadata/client", run: "TestLeaderProposesNoCommand"},
 		{failpoint: "deduplicate-first-attempt", directory: "internal/metadata/state", run: "TestCallsMatchAModel"},
 		{failpoint: "forget-refusal", directory: "internal/metadata/state"},

@@ -9,11 +9,13 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/metadata/session"
 	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // routeState is the client's state for one route. Each route has its own sessions, so an
@@ -67,10 +69,22 @@ func newWrite(bucket *metadata.Bucket, commandCount int) *write {
 
 // beginWrite numbers commands in one of the route's sessions other than expired.
 func (c *Client) beginWrite(w *write, route *routing.Route, expired *session.Session) {
-	w.session, w.firstSequence = getRouteState(route).sessions.Begin(len(w.commands), c.sessionFloor.Load(), expired)
-	for index, command := range w.commands {
-		command.Sequence, command.ProtocolVersion = w.firstSequence+uint64(index), metadata.CommandVersion
+	w.session, w.firstSequence = getRouteState(route).sessions.Begin(len(w.commands), c.getSessionFloor(), expired)
+	version := uint32(metadata.CommandVersion)
+	if w.session.Floor >= session.MinTimeFloor {
+		version = topology.FeatureSessionTimes.GetVersion()
 	}
+	for index, command := range w.commands {
+		command.Sequence, command.ProtocolVersion = w.firstSequence+uint64(index), version
+	}
+}
+
+// getSessionFloor returns the floor of a session that starts now.
+func (c *Client) getSessionFloor() uint64 {
+	if !c.view.Snapshot().Supports(topology.FeatureSessionTimes) || failpoint.IsEnabled("start-session-at-learned-floor") {
+		return c.sessionFloor.Load()
+	}
+	return max(c.sessionFloor.Load(), uint64(max(c.clock.Wall().UnixMilli(), session.MinTimeFloor)))
 }
 
 func (w *write) finish() { w.session.Finish(w.firstSequence, len(w.commands)) }

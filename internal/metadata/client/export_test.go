@@ -70,8 +70,8 @@ func (c *Client) PutEmptyParts(ctx context.Context, bucket *metadata.Bucket, key
 // ForgetSession makes the next write to the shard of key start a new session.
 func (c *Client) ForgetSession(bucket *metadata.Bucket, key string) {
 	sessions := &getRouteState(c.router.Find(keys.EncodeObject(bucket.Id, key)).Route).sessions
-	current, _ := sessions.Begin(0, c.sessionFloor.Load(), nil)
-	sessions.Begin(0, c.sessionFloor.Load(), current)
+	current, _ := sessions.Begin(0, c.getSessionFloor(), nil)
+	sessions.Begin(0, c.getSessionFloor(), current)
 }
 
 // ReservePrefetchedEntries leaves capacity for prefetchCount prefetches. It returns false if less than the rest is free.

@@ -182,11 +182,35 @@ func TestKnownBucketNeedsNoRootShard(t *testing.T) {
 func TestClientReplacesAnEvictedSession(t *testing.T) {
 	runInCluster(t, nil, func(f *fixture) {
 		f.putObject("key", makeObject("old"))
-		for range state.MaxSessionsPerShard {
-			f.other.ForgetSession(f.bucket, "other")
-			require.NoError(t, f.other.PutObject(f.ctx, f.bucket, "other", makeObject("content"), nil))
-		}
+		// Only a wrong clock makes a shard evict a session that is in use.
+		fast := f.AddGateway()
+		fast.Clock.StepWall(10 * time.Minute)
+		f.fillSessionTable(fast.Client)
 		require.NoError(t, f.client.PutObject(f.ctx, f.bucket, "key", makeObject("new"), makeIfMatch("old")))
+	})
+}
+
+func (f *fixture) fillSessionTable(client *metadataclient.Client) {
+	for range state.MaxSessionsPerShard + 1 {
+		client.ForgetSession(f.bucket, "other")
+		require.NoError(f.t, client.PutObject(f.ctx, f.bucket, "other", makeObject("content"), nil))
+	}
+}
+
+func TestFirstWriteOutlastsAFailoverAfterManySessions(t *testing.T) {
+	runInCluster(t, nil, func(f *fixture) {
+		f.putObject("key", makeObject("old"))
+		f.fillSessionTable(f.other)
+		added := f.AddGateway().Client
+		_, err := added.GetBucket(f.ctx, bucketName)
+		require.NoError(t, err)
+		leader, _ := f.findLeader("key")
+		f.Network.SetPaused(leader.Name, true)
+
+		var writes sync.WaitGroup
+		writes.Go(func() { assert.NoError(t, added.PutObject(f.ctx, f.bucket, "new", makeObject("content"), nil)) })
+		writes.Go(func() { assert.NoError(t, f.client.PutObject(f.ctx, f.bucket, "key", makeObject("new"), makeIfMatch("old"))) })
+		writes.Wait()
 	})
 }
 

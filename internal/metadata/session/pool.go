@@ -15,13 +15,14 @@ type Pool struct {
 }
 
 // Begin reserves count numbers, at most MaxWindow, in a session with room for them, or in a new one with floor. It first
-// discards expired, which may be nil.
+// discards expired, which may be nil, and the sessions that are rotationAge older than floor.
 func (p *Pool) Begin(count int, floor uint64, expired *Session) (session *Session, first uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if expired != nil {
-		p.sessions = slices.DeleteFunc(p.sessions, func(session *Session) bool { return session == expired })
-	}
+	p.sessions = slices.DeleteFunc(p.sessions, func(session *Session) bool {
+		// A restore can return a cluster to the middle of its upgrade, where shards refuse times.
+		return session == expired || session.Floor+rotationAge <= floor || floor < MinTimeFloor && session.Floor >= MinTimeFloor
+	})
 	for index := 0; ; index++ {
 		if index == len(p.sessions) {
 			p.sessions = append(p.sessions, New(floor))

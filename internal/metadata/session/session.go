@@ -9,7 +9,7 @@ import (
 // and number when a split moves its key. It is safe for concurrent use.
 type Session struct {
 	ID uint64
-	// Floor is the highest Table.Floor that the client had seen before it created the session.
+	// Floor is the time of the session's creation, or the highest Table.Floor that the client had seen by then if that is higher.
 	Floor uint64
 
 	mutex        sync.Mutex

@@ -145,3 +145,53 @@ func TestPoolReplacesAnExpiredSession(t *testing.T) {
 	next, _ := pool.Begin(MaxWindow, 5, nil)
 	require.NotContains(t, []*Session{expired, replacement}, next)
 }
+
+// The clients write at random, and their clocks differ by up to 20 s. One jumps ten minutes ahead. The route of the shard
+// is replaced ten times in some seconds, and the shard is then merged with an older part of itself.
+func TestSessionInUseIsNeverRefused(t *testing.T) {
+	const capacity, clientCount, stepMilliseconds = 256, 150, 500
+	random, table, pools := rand.New(rand.NewPCG(3, 4)), NewTable(capacity, 0), make([]Pool, clientCount)
+	rows, sibling := map[uint64]*Row{}, NewTable(capacity, 0)
+	for step := range uint64(6000) {
+		if step%2000 >= 100 && step%2000 < 110 {
+			clear(pools)
+		}
+		if step%500 == 0 {
+			table.Merge(sibling)
+			table = reloadTable(t, table, rows)
+			sibling = reloadTable(t, table, rows)
+		}
+		for range 60 {
+			client := random.Uint64N(clientCount)
+			now := MinTimeFloor + step*stepMilliseconds + client*20_000/clientCount
+			if client == 0 && step > 1000 {
+				now += 600_000
+			}
+			session, first := pools[client].Begin(1, now, nil)
+			require.NotNil(t, table.Open(session.ID, session.Floor, first), "step %d, client %d", step, client)
+			if client%2 == 0 {
+				require.NotNil(t, sibling.Open(session.ID, session.Floor, first), "step %d, client %d", step, client)
+			}
+			session.Finish(first, 1)
+		}
+	}
+	require.Greater(t, table.Floor(), uint64(MinTimeFloor))
+	require.Less(t, len(table.entries), 5*clientCount)
+}
+
+func TestYoungSessionsAreBoundedAndEvictedAlikeAfterARestart(t *testing.T) {
+	const capacity = 16
+	rows, running, restarted := map[uint64]*Row{}, NewTable(capacity, 0), NewTable(capacity, 0)
+	random := rand.New(rand.NewPCG(5, 6))
+	for id := range uint64(3000) {
+		floor := MinTimeFloor + id*id/4 + random.Uint64N(50_000)
+		require.Equal(t, running.Open(id, floor, 0) == nil, restarted.Open(id, floor, 0) == nil)
+		if id%7 == 0 {
+			restarted = reloadTable(t, restarted, rows)
+		}
+		require.Equal(t, running.Floor(), restarted.Floor())
+		require.Len(t, restarted.entries, len(running.entries))
+		require.LessOrEqual(t, len(running.entries), capacity*capacityFactor)
+	}
+	require.Nil(t, running.Open(0, MinTimeFloor, 0))
+}

@@ -1,10 +1,6 @@
 package session
 
-import (
-	"cmp"
-	"maps"
-	"slices"
-)
+import "slices"
 
 // Table is the sessions of one shard. Its content is a function of the commands that the shard has
 // applied, so it is equal on all replicas. It is not safe for concurrent use.
@@ -14,6 +10,8 @@ import (
 type Table struct {
 	capacity int
 	floor    uint64
+	// minFloor is at most the floor of any entry. It only saves searches, and can differ between replicas.
+	minFloor uint64
 	// logicalTime is the highest lastUsed of any entry.
 	logicalTime uint64
 	entries     map[uint64]*Entry
@@ -37,7 +35,7 @@ type refusalSet struct {
 	window
 }
 
-// NewTable returns a table without sessions that evicts the least recently used beyond capacity.
+// NewTable returns a table without sessions. makeRoom describes capacity.
 func NewTable(capacity int, floor uint64) *Table {
 	return &Table{capacity: capacity, floor: floor, entries: make(map[uint64]*Entry)}
 }
@@ -62,9 +60,8 @@ func (t *Table) Open(id, floor, watermark uint64) *Entry {
 		if floor < t.floor {
 			return nil
 		}
-		for len(t.entries) >= t.capacity {
-			t.evictOldest()
-		}
+		t.makeRoom(floor)
+		t.minFloor = min(t.minFloor, floor)
 		entry = &Entry{id: id, floor: floor}
 		t.entries[id] = entry
 	}
@@ -73,14 +70,6 @@ func (t *Table) Open(id, floor, watermark uint64) *Entry {
 	entry.advanceTo(watermark)
 	t.markChanged(entry)
 	return entry
-}
-
-func (t *Table) evictOldest() {
-	oldest := slices.MinFunc(slices.Collect(maps.Values(t.entries)), func(left, right *Entry) int {
-		return cmp.Or(cmp.Compare(left.lastUsed, right.lastUsed), cmp.Compare(left.id, right.id))
-	})
-	t.floor = max(t.floor, oldest.floor+1)
-	t.remove(oldest)
 }
 
 func (t *Table) remove(entry *Entry) {
@@ -116,7 +105,7 @@ func (t *Table) Merge(other *Table) {
 		t.markChanged(entry)
 	}
 	t.floor = max(t.floor, other.floor)
-	t.logicalTime = 0
+	t.logicalTime, t.minFloor = 0, 0
 	for _, entry := range t.entries {
 		t.logicalTime = max(t.logicalTime, entry.lastUsed)
 	}

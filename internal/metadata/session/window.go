@@ -1,6 +1,6 @@
 // Package session makes commands apply exactly once (I2). A client numbers its commands within a
 // Session, and each shard's Table remembers the outcome of every number that the client may still
-// retry. The table costs one row per session, and uses no clock.
+// retry. The table costs one row per session, and its safety needs no clock.
 package session
 
 import "math/bits"

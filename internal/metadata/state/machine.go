@@ -14,7 +14,7 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata/session"
 )
 
-// MaxSessionsPerShard leaves room for two sessions from each of 1,000 nodes.
+// MaxSessionsPerShard is the capacity of a session.Table. Sessions that are still in use can exceed it.
 const MaxSessionsPerShard = 2048
 
 // Machine is the state machine of one replica. Its fields mirror the shard-local rows, so that

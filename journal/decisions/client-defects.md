@@ -36,6 +36,11 @@ A 403 stays complete: it is the true answer for a directory without a grant, whi
 | Polars keeps the row count of the first version | A trace of the second query shows a HEAD and a GET that return the new size and all new bytes. It then counts its cached file, without a request. No response holds the old count |
 | DuckDB appends the retry of a listing to the partial first response | The node that would have to act has died or is cut off, after any number of bytes. Every document with a key has a proper prefix that contains that key. The retry is the same request as a new listing, so it cannot omit the key |
 | `s3fs.mv(recursive=True)` copies each prefix as an object, and raises `FileNotFoundError` | The source of that copy does not exist. A success would tell every other client that an absent object had been copied, and a move would then delete on the strength of it. Nothing is lost |
+| `s5cmd cp`, `cat_file` of s3fs and rclone mix two versions of a large object (a tester, a model: within 10 downloads of 60 MiB, and 2 of 5 of 260 MiB for rclone) | As for pyarrow. Their requests were not traced, but the sizes fit concurrent ranges without `If-Match` |
+| `s5cmd cat` ends with exit code 0 after a connection has closed within the body (3 of 3 runs) | The response has its `Content-Length`, and the node that would have to act may be dead |
+| An s3fs `glob` omits a directory whose listing times out (3 of 3 runs) | A paused node sends nothing. s3fs ignores every `OSError`, and botocore's timeouts are subclasses of it |
+| `mc` drops the tags of an object over 64 MiB within one alias (3 of 3 runs) | Its multipart copy creates the upload without tags, and does the same within MinIO. S3 defines a part's copy to carry no tags |
+| `mc mirror -a` stops at a tag with a non-ASCII letter (3 of 3 runs) | The tag is valid in S3. Omitting it from the response would lose it silently, where the client now fails loudly |
 
 These are [limits](../../docs/guarantees.md#limits-of-clients), with [workarounds](../../docs/clients.md#limits-of-the-clients).
 

@@ -6,6 +6,7 @@ A test that is marked as a known issue fails the run if the client no longer has
 
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import replace
@@ -178,6 +179,28 @@ def test_s3fs_glob_with_failed_listing(reader: Endpoint, partitions: str, patter
         assert count_files(successful_request_count)[0] in [PARTITION_COUNT, None]
 
 
+@pytest.mark.parametrize("pattern", [pytest.param("*/*.csv", marks=known_issue), "**/*.csv"])
+def test_s3fs_glob_with_silent_node(reader: Endpoint, partitions: str, pattern: str) -> None:
+    is_finished = threading.Event()
+
+    def delay_last_directory(request: Request) -> Response:
+        if f"hour{PARTITION_COUNT - 1}" in request.target:
+            is_finished.wait()
+        return request.forward()
+
+    with run_proxy(reader, delay_last_directory) as proxy:
+        filesystem = s3fs.S3FileSystem(
+            endpoint_url=proxy.url,
+            skip_instance_cache=True,
+            config_kwargs={"retries": {"total_max_attempts": 1}, "read_timeout": 5},
+        )
+        filesystem.retries = 1
+        try:
+            check_result(len(filesystem.glob(f"{partitions}/{pattern}")), PARTITION_COUNT)
+        finally:
+            is_finished.set()
+
+
 @pytest.mark.xfail(raises=FileNotFoundError, strict=True, reason="s3fs copies each prefix as an object")
 def test_s3fs_recursive_move(writer: Endpoint, bucket: str, partitions: str) -> None:
     s3fs.S3FileSystem(endpoint_url=writer.url).mv(partitions, f"{bucket}/moved", recursive=True)
@@ -224,6 +247,55 @@ def test_s5cmd_sync_with_failed_listing(
     )
     assert "InvalidAccessKeyId" in result.stderr
     check_result(mirror_file.exists(), True)
+
+
+@pytest.mark.parametrize("operation", [pytest.param("cat", marks=known_issue), "cp"])
+def test_s5cmd_download_with_closed_connection(
+    writer: Endpoint, reader: Endpoint, bucket: str, tmp_path: Path, operation: str
+) -> None:
+    content = LONG_MANIFEST * 1000
+    put_manifest(writer, bucket, content)
+    downloads: list[Response] = []
+
+    def interrupt_first_download(request: Request) -> Response:
+        response = request.forward()
+        if request.method != "GET":
+            return response
+        downloads.append(response)
+        return replace(response, byte_limit=len(content) // 3) if len(downloads) == 1 else response
+
+    target = tmp_path / MANIFEST_KEY
+    with run_proxy(reader, interrupt_first_download) as proxy:
+        command = [
+            f"{sys.prefix}/bin/s5cmd",
+            "--endpoint-url",
+            proxy.url,
+            operation,
+            f"s3://{bucket}/{MANIFEST_KEY}",
+        ]
+        output = subprocess.check_output(command if operation == "cat" else [*command, str(target)])
+    assert len(downloads) > 1
+    check_result(len(output if operation == "cat" else target.read_bytes()), len(content))
+
+
+@known_issue
+def test_s5cmd_download_of_large_object_during_overwrite(
+    writer: Endpoint, reader: Endpoint, bucket: str, tmp_path: Path
+) -> None:
+    old_content, new_content = b"a" * (2 << 20), b"b" * (2 << 20)
+    put_manifest(writer, bucket, old_content)
+
+    def overwrite_after_download(request: Request) -> Response:
+        response = request.forward()
+        if request.method == "GET":
+            put_manifest(writer, bucket, new_content)
+        return response
+
+    target = tmp_path / MANIFEST_KEY
+    with run_proxy(reader, overwrite_after_download) as proxy:
+        command = [f"{sys.prefix}/bin/s5cmd", "--endpoint-url", proxy.url, "cp", "--part-size", "1"]
+        subprocess.check_output([*command, f"s3://{bucket}/{MANIFEST_KEY}", str(target)])
+    check_result(set(target.read_bytes()), set(b"a"), set(b"b"))
 
 
 def test_aws_cli_and_rclone_sync_with_failed_listing(

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/extenttest"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -32,7 +33,11 @@ func TestRowReturnsToItsReplicasOnceTooManyFragmentsAreLost(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		e := f.writeReferenced(100 << 10)
-		f.encode(e, func() { f.kill(slices.Concat(f.GetZone("a")[:2], f.GetZone("b")[:2], f.GetZone("c")[:1])...) })
+		// One node remains in each zone. Together they have two replicas, and at most six of the eight fragments that a decode needs.
+		down := slices.DeleteFunc(slices.Clone(f.Nodes), func(node *extenttest.Node) bool {
+			return node == f.leader || node == f.GetOwner(e.replicated.Disks[0]) || node == f.GetOwner(e.replicated.Disks[2])
+		})
+		f.encode(e, func() { f.kill(down...) })
 		row := f.GetRow(e.id)
 		plan := newPlanner(f.leader.View.Snapshot(), f.leader.View.GetDowntime, time.Minute)
 		require.Equal(t, fragmentStepNone, plan.planFragmentStep(row, getZeroCost, nil).kind)

@@ -22,10 +22,8 @@ import (
 const memoryCapacity = 1 << 40
 
 // NewMemory returns an empty disk in memory that tracks which of its contents are synced.
-func NewMemory() *Disk { return newMemoryDisk(newDirectoryNode()) }
-
-func newMemoryDisk(root *inode) *Disk {
-	return newDisk("/", &memoryFS{root: root, locks: map[string]bool{}})
+func NewMemory() *Disk {
+	return newDisk("/", &memoryFS{root: newDirectoryNode(), locks: map[string]bool{}})
 }
 
 // SetUsage changes the size that a memory disk reports, and its present free space. Writes beyond that still succeed.
@@ -75,7 +73,8 @@ func (d *Disk) cloneMemory(cloneNode func(*inode) *inode) *Disk {
 		}
 		return clones[original]
 	}
-	return newMemoryDisk(cloneTree(memory.root))
+	cloned := &memoryFS{root: cloneTree(memory.root), locks: map[string]bool{}, capacity: memory.capacity, foreignBytes: memory.foreignBytes}
+	return newDisk("/", cloned)
 }
 
 // memoryFS is a vfs.FS in memory. Unlike vfs.MemFS it can truncate, and a sync costs time in

@@ -59,6 +59,8 @@ type settings struct {
 	Encodes, Expires, Encrypts bool
 	// ForwardsBodies makes gateways send their small bodies to the leaders at any rate.
 	ForwardsBodies bool
+	// HasDefaultWindow and HasSmallDisks are set only by the tests of space.
+	HasDefaultWindow, HasSmallDisks bool
 	// encodingSteps gets each step of an encoding for which a receiver waits.
 	encodingSteps chan encodingStep
 }
@@ -112,6 +114,9 @@ func (s settings) tune(componentConfig any) {
 		config.Interval = s.CompactionInterval
 	case *repair.Config:
 		config.GracePeriod, config.ScrubPeriod = 4*time.Second, 10*time.Second
+		if s.HasSmallDisks {
+			config.GracePeriod = time.Minute // Repair precedes writes, and may fill the disks.
+		}
 		config.RebalanceMinAge = -100_000 * time.Hour // Every closed extent may move, whatever the wall clocks say.
 	case *expiry.Config:
 		if s.Expires {

@@ -37,7 +37,9 @@ func (s settings) tuneEncoding(componentConfig any) {
 	switch config := componentConfig.(type) {
 	case *compaction.Config:
 		config.EncodeAfter, config.MinEncodedLength = immediateEncodeAfter, 32<<10
-		if s.EpochInterval <= snapshotWindow {
+		if s.HasDefaultWindow {
+			config.Retention.Window = compaction.DefaultSnapshotWindow
+		} else if s.EpochInterval <= snapshotWindow {
 			config.Retention.Window = snapshotWindow
 		}
 		// Each attempt waits after one of its steps, so that the faults of the schedule strike there.
@@ -153,7 +155,10 @@ func (s *simulation) checkDecommission() {
 		return
 	}
 	s.waitUntilEncoded()
-	added := s.cluster.machines[len(s.cluster.machines)-1]
+	s.decommissionOlderMachine(s.cluster.machines[len(s.cluster.machines)-1])
+}
+
+func (s *simulation) decommissionOlderMachine(added *machine) {
 	removed := pick(s.random, slices.DeleteFunc(s.cluster.listStorageMachines(), func(other *machine) bool {
 		return other.zone != added.zone || other == added
 	})...)

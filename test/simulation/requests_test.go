@@ -97,7 +97,10 @@ func getConditions(request history.Request) object.Conditions {
 
 // put writes a new body under the key and the conditions of request, in one of the three ways.
 func (w *workload) put(ctx context.Context, gateway *machine, random *rand.Rand, request history.Request) error {
-	size := pick(random, 16, 100, 100, 100, 1000, 1000, 4096, 5000, 5000, 20_000, 70_000, 140_000)
+	return w.putBytes(ctx, gateway, random, request, pick(random, 16, 100, 100, 100, 1000, 1000, 4096, 5000, 5000, 20_000, 70_000, 140_000))
+}
+
+func (w *workload) putBytes(ctx context.Context, gateway *machine, random *rand.Rand, request history.Request, size int) error {
 	isMultipart, isStreamed := random.IntN(8) == 0, random.IntN(4) == 0
 	body, etag := w.createBody(random, size, isMultipart)
 	payload := object.Payload{Data: body, Size: int64(size)}

@@ -45,6 +45,8 @@ type simulation struct {
 	duration     time.Duration
 	// failoverLatency is the longest request of checkFailover.
 	failoverLatency time.Duration
+	// deletedObjectCount is how many objects of fillSmallDisks are deleted.
+	deletedObjectCount int
 }
 
 func newSimulation(t *testing.T, seed uint64) *simulation {
@@ -64,6 +66,23 @@ func (s *simulation) execute() {
 	s.runFaultPhase()
 	stopExpiryClient()
 
+	s.recoverFromFaults()
+	checkExpiry()
+	s.checkUsage()
+	if s.seed%2 == 0 {
+		s.checkGrowth()
+		s.checkDecommission()
+	}
+
+	// A cluster that reports full redundancy must survive the largest promised loss again.
+	s.waitUntilEncoded()
+	s.destroyZoneAndDisk(false)
+	s.failSecondDataDisk()
+	s.restartAndRead(s.seed%4 == 1)
+}
+
+// recoverFromFaults follows runFaultPhase, and returns when the cluster is healthy.
+func (s *simulation) recoverFromFaults() {
 	s.cluster.logger.Warn("PHASE the faults have stopped")
 	if s.finishDamage != nil {
 		s.finishDamage()
@@ -83,18 +102,6 @@ func (s *simulation) execute() {
 		time.Sleep(scrubDuration)
 		s.waitUntilHealthy()
 	}
-	checkExpiry()
-	s.checkUsage()
-	if s.seed%2 == 0 {
-		s.checkGrowth()
-		s.checkDecommission()
-	}
-
-	// A cluster that reports full redundancy must survive the largest promised loss again.
-	s.waitUntilEncoded()
-	s.destroyZoneAndDisk(false)
-	s.failSecondDataDisk()
-	s.restartAndRead(s.seed%4 == 1)
 }
 
 // restartAndRead restarts every process, so that no read is served from a cache or from an unsynced write.

@@ -57,19 +57,28 @@ type candidate struct {
 	isMerge, isLocal bool
 }
 
+// getMinAvailableBytes returns the space that evacuations with effect leave on a disk.
+func getMinAvailableBytes(entry *topology.Disk, effect spaceEffect, usesReserve bool) uint64 {
+	switch {
+	case effect == effectMoves:
+		return disk.GetMoveReserve(entry.TotalBytes)
+	case !usesReserve:
+		return disk.GetReserve(entry.TotalBytes)
+	case entry.State != topology.DiskState_DISK_STATE_FULL:
+		return disk.GetCompactionReserve(entry.TotalBytes)
+	case effect == effectExpands:
+		return disk.GetExpansionReserve(entry.TotalBytes)
+	default:
+		return disk.GetJournalReserve(entry.TotalBytes)
+	}
+}
+
 // getCapacity returns how many live bytes evacuations with effect can copy, by the map.
 func (s *Service) getCapacity(effect spaceEffect, usesReserve bool) int64 {
 	// The write replicas need two disks in each of two zones, and an encoding needs every zone.
-	getReserve, zoneCount := disk.GetReserve, 2
-	switch {
-	case effect == effectMoves:
-		getReserve = disk.GetMoveReserve
-	case effect == effectExpands && usesReserve:
-		getReserve, zoneCount = disk.GetCompactionReserve, topology.ZoneCount
-	case effect == effectExpands:
+	zoneCount := 2
+	if effect == effectExpands {
 		zoneCount = topology.ZoneCount
-	case usesReserve:
-		getReserve = disk.GetJournalReserve
 	}
 	sums, maxima := make(map[string]uint64), make(map[string]uint64)
 	for _, node := range s.config.View.Snapshot().Nodes {
@@ -80,7 +89,7 @@ func (s *Service) getCapacity(effect spaceEffect, usesReserve bool) int64 {
 			if entry.TotalBytes == 0 {
 				return math.MaxInt64 // The map has no sizes.
 			}
-			usableBytes := entry.AvailableBytes - min(entry.AvailableBytes, getReserve(entry.TotalBytes))
+			usableBytes := entry.AvailableBytes - min(entry.AvailableBytes, getMinAvailableBytes(entry, effect, usesReserve))
 			sums[node.Zone], maxima[node.Zone] = sums[node.Zone]+usableBytes, max(maxima[node.Zone], usableBytes)
 		}
 	}

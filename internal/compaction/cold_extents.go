@@ -97,7 +97,7 @@ func (s *Service) isCold(row *extent.Row) bool {
 
 // mayExpand reports whether replicas that replace fragments now would be encoded again. A pass can outlast the start of an outage.
 func (s *Service) mayExpand() bool {
-	return s.cold.limits.Load() != nil && s.encoder.HasPlacement(false)
+	return s.cold.limits.Load() != nil && s.encoder.HasPlacement(true)
 }
 
 // estimateTurns divides the encoded extents among consecutive passes. A pass that estimated all of a leader's 500,000

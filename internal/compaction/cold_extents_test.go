@@ -2,6 +2,7 @@ package compaction
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -39,7 +40,9 @@ func (f *fixture) dropEncodedReplicas() {
 			row.Disks, row.IncompleteDisks = nil, nil
 			return row, nil
 		}))
-		require.NoError(f.t, f.extents.Nodes[0].Client.DeleteReplicas(f.t.Context(), &extent.Row{Id: row.Id, Length: row.Length, Disks: row.Disks}))
+		// A replica can end with a batch that another disk has refused.
+		replicas := &extent.Row{Id: row.Id, Length: math.MaxInt64, Disks: row.Disks}
+		require.NoError(f.t, f.extents.Nodes[0].Client.DeleteReplicas(f.t.Context(), replicas))
 	}
 }
 

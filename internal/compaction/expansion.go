@@ -18,17 +18,13 @@ type expansion struct {
 	listedAt time.Time
 }
 
-// replicaCounts has the lengths of the extents that have replicas only until an encoding, or its retention, ends.
-type replicaCounts struct {
-	pendingBytes, retainedBytes int64
-}
-
 // expansionTable counts the temporary replicas for one leader: first by the evacuations that it has started, and then by its rows.
 // Every shard has a random part of all rows, so a new leader needs no state of the former one.
 type expansionTable struct {
 	mutex      sync.Mutex // Guards the fields below, and the expansions.
 	expansions []*expansion
-	listed     replicaCounts
+	// listedBytes is the length of the rows that had temporary replicas in the last complete pass.
+	listedBytes int64
 }
 
 func (t *expansionTable) addExpansion(liveBytes int64) *expansion {
@@ -45,11 +41,11 @@ func (t *expansionTable) endExpansion(ended *expansion, listedAt time.Time) {
 	ended.listedAt = listedAt
 }
 
-// finishPass replaces the expansions that a complete pass since passStart has covered by the counts of that pass.
-func (t *expansionTable) finishPass(passStart time.Time, listed replicaCounts) {
+// finishPass replaces the expansions that a complete pass since passStart has covered by the listedBytes of that pass.
+func (t *expansionTable) finishPass(passStart time.Time, listedBytes int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.listed = listed
+	t.listedBytes = listedBytes
 	t.expansions = slices.DeleteFunc(t.expansions, func(next *expansion) bool {
 		return !next.listedAt.IsZero() && !next.listedAt.After(passStart)
 	})
@@ -61,33 +57,24 @@ func (t *expansionTable) isEmpty() bool {
 	return len(t.expansions) == 0
 }
 
-// sumBytes returns the bytes that count against an evacuation with effect. One that frees space must not wait for an
-// encoding, and a decommission not for the snapshot window.
+// sumBytes returns the bytes that count against an evacuation with effect. One that frees space must not wait for an encoding.
 func (t *expansionTable) sumBytes(effect spaceEffect) int64 {
 	if effect == effectFrees {
 		return 0
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	byteCount := t.listed.pendingBytes
-	if effect == effectExpands {
-		byteCount += t.listed.retainedBytes
-	}
+	byteCount := t.listedBytes
 	for _, next := range t.expansions {
 		byteCount += next.liveBytes
 	}
 	return byteCount
 }
 
-// countReplicas adds row to counts if it is the result of a rewrite, and its replicas are temporary.
-func (s *Service) countReplicas(row *extent.Row, counts *replicaCounts) {
-	switch {
-	case !row.IsMerged || len(row.Disks) == 0:
-	case s.isRetained(row):
-		counts.retainedBytes += int64(row.Length)
-	case s.isCold(row):
-		counts.pendingBytes += int64(row.Length)
-	}
+// hasTemporaryReplicas reports whether row is the result of a rewrite, and awaits its encoding or the drop of its replicas.
+// Retained files do not count, because they are deleted before a disk becomes full.
+func (s *Service) hasTemporaryReplicas(row *extent.Row) bool {
+	return row.IsMerged && len(row.Disks) > 0 && (row.IsEncoded() || s.isCold(row)) && !s.isRetained(row)
 }
 
 // classifyEncodedExtent sets the effect of next, which is encoded and qualifies by its dead share. It returns false if the

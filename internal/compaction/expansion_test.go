@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/encoder"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -102,9 +104,12 @@ func TestDeletionsFreeSpaceInAFullEncodedCluster(t *testing.T) {
 		}
 		f.fillDisks()
 		initialBytes := f.sumAvailableBytes()
-		f.tuneConfig = func(config *Config) { config.EncodeAfter = time.Second }
+		f.tuneConfig = func(config *Config) {
+			config.EncodeAfter = time.Second
+			config.AfterEncodingStep = func(encoder.Step, *extent.Encoding) { time.Sleep(4 * testInterval) } // Clients slow the encodings.
+		}
 		f.startCompaction()
-		f.extents.WaitUntil(2*time.Minute, func() bool {
+		f.extents.WaitUntil(5*time.Minute, func() bool {
 			time.Sleep(testInterval / 5)
 			f.dropEncodedReplicas()
 			f.publishSpace()
@@ -118,11 +123,27 @@ func TestDeletionsFreeSpaceInAFullEncodedCluster(t *testing.T) {
 	})
 }
 
+// Earlier encodings have used all that they may of every reserve.
+func TestExpansionStartsAfterEncodingsHaveFilledTheDisks(t *testing.T) {
+	t.Parallel()
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		id := f.writeEncodedExtents(1)[0]
+		f.deleteEncodedObjects(0, 4)
+		f.setAvailableBytes(disk.GetEncodingReserve(testDiskSize))
+		f.tuneConfig = func(config *Config) { config.EncodeAfter = time.Second }
+		f.startCompaction()
+		f.extents.WaitUntil(waitTimeout, func() bool {
+			return !slices.ContainsFunc(f.listUsedRows(), func(row *extent.Row) bool { return !row.IsEncoded() || row.Id == uint64(id) })
+		})
+		f.requireContent()
+	})
+}
+
 func TestColdExtentThatCannotBeEvacuatedIsEncoded(t *testing.T) {
 	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.extents.EnableFeatures()
-		id := f.writeExtent("large/", 40, 30)
+		id := f.writeExtent("large/", 35, 27)
 		f.fillDisks()
 		f.tuneConfig = func(config *Config) { config.EncodeAfter = time.Second }
 		f.startCompaction()
@@ -152,7 +173,7 @@ func TestQueuedExclusiveEvacuationThatNoLongerFitsCopiesNothing(t *testing.T) {
 	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		row := f.extents.GetRow(f.writeEncodedExtents(1)[0])
-		f.setAvailableBytes(testReserve / 2)
+		f.setAvailableBytes(disk.GetExpansionReserve(testDiskSize))
 		request := &EvacuateRequest{Row: row, IsExclusive: true, LiveBytes: int64(row.Length), SpaceEffect: uint32(effectExpands)}
 		require.ErrorIs(t, f.newServices()[0].runExclusive(t.Context(), request), errSpaceTaken)
 	})

@@ -38,7 +38,7 @@ var (
 func (s *Service) runPass() {
 	startTime, isComplete, hasUnreadableExtent := time.Now(), true, false
 	var deferred []candidate
-	var replicas replicaCounts
+	var temporaryBytes int64
 	isUnchecked := s.config.GetLossState(s.ctx) == references.LossUnchecked
 	s.beginColdPass(isUnchecked)
 	defer s.finishColdPass()
@@ -51,7 +51,9 @@ func (s *Service) runPass() {
 				hasUnreadableExtent = true
 				s.hasUnreadableExtent.Store(true) // A pass can take many minutes.
 			}
-			s.countReplicas(row, &replicas)
+			if s.hasTemporaryReplicas(row) {
+				temporaryBytes += int64(row.Length)
+			}
 			next, err := s.examineExtent(shard.Id, row)
 			// The worker would refuse the deletion, so only a rewrite or the repair of a lost move is worth an evacuation.
 			if next == nil || (isUnchecked || s.isHeld(row) && !next.isRewrite) && row.Length > 0 && !s.garbage.hasLostMove(extent.ID(row.Id)) {
@@ -70,7 +72,7 @@ func (s *Service) runPass() {
 	}
 	if isComplete {
 		s.garbage.dropEntriesBefore(startTime)
-		s.expansions.finishPass(startTime, replicas)
+		s.expansions.finishPass(startTime, temporaryBytes)
 		s.hasUnreadableExtent.Store(hasUnreadableExtent)
 	}
 	s.logFailure("cannot start an evacuation", s.startDeferred(deferred))
@@ -115,8 +117,7 @@ func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row) (*candi
 	qualifies := isDamaged || hasGarbage && (!row.IsEncoded() || s.classifyEncodedExtent(next))
 	// After a restore, older records can reference an extent that is marked as unreferenced.
 	mustMove := isRewrite || row.IsUnreferenced()
-	// An expansion can wait for the snapshot window, so it serves a decommission only if a move lacks the space.
-	if mustMove && (!qualifies || next.effect == effectExpands && next.liveBytes <= s.getCapacity(effectMoves, false)) {
+	if mustMove && !qualifies {
 		next.effect, qualifies = effectMoves, true
 	}
 	if !qualifies {

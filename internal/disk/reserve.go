@@ -6,8 +6,15 @@ const maxReservedBytes = 1 << 30
 // and the journal may use them.
 func GetReserve(totalBytes uint64) uint64 { return min(maxReservedBytes, totalBytes/50) }
 
-// GetCompactionReserve returns the part of GetReserve in which no encoding, and no rewrite of an encoded extent, starts.
+// GetEncodingReserve returns the part of GetReserve that only the fragments of a merged extent may use. Clients take the space that
+// other encodings free, so those can lower every disk to this level. An extent can then still be evacuated.
+func GetEncodingReserve(totalBytes uint64) uint64 { return GetReserve(totalBytes) * 5 / 8 }
+
+// GetCompactionReserve returns the part of GetReserve that compaction does not plan to use on a disk that is not full.
 func GetCompactionReserve(totalBytes uint64) uint64 { return GetReserve(totalBytes) / 2 }
+
+// GetExpansionReserve returns the part of GetReserve that compaction leaves on a full disk for the encoding of its copies.
+func GetExpansionReserve(totalBytes uint64) uint64 { return GetReserve(totalBytes) * 3 / 8 }
 
 // GetJournalReserve returns the part of GetReserve that no replica or fragment may use.
 func GetJournalReserve(totalBytes uint64) uint64 { return GetReserve(totalBytes) / 4 }

@@ -53,6 +53,7 @@ func (m *FragmentRequest) CloneVT() *FragmentRequest {
 	r.QueueTimeoutMs = m.QueueTimeoutMs
 	r.IsLarge = m.IsLarge
 	r.IsForClient = m.IsForClient
+	r.IsMerged = m.IsMerged
 	if rhs := m.Checksum; rhs != nil {
 		tmpVal := *rhs
 		r.Checksum = &tmpVal
@@ -272,6 +273,9 @@ func (this *FragmentRequest) EqualVT(that *FragmentRequest) bool {
 		return false
 	}
 	if this.IsForClient != that.IsForClient {
+		return false
+	}
+	if this.IsMerged != that.IsMerged {
 		return false
 	}
 	if string(this.Data) != string(that.Data) {
@@ -527,6 +531,16 @@ func (m *FragmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Data)))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.IsMerged {
+		i--
+		if m.IsMerged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.IsForClient {
 		i--
@@ -954,6 +968,9 @@ func (m *FragmentRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsForClient {
+		n += 2
+	}
+	if m.IsMerged {
 		n += 2
 	}
 	l = len(m.Data)
@@ -1538,6 +1555,26 @@ func (m *FragmentRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsForClient = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMerged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMerged = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Data", wireType)
@@ -2687,6 +2724,26 @@ func (m *FragmentRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsForClient = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMerged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMerged = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Data", wireType)

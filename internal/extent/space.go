@@ -12,3 +12,8 @@ import (
 func GetMaxLength(snapshot *topology.Snapshot) uint64 {
 	return cmp.Or(disk.GetReserve(snapshot.GetMedianTotalBytes())/2, math.MaxInt64)
 }
+
+// HasSpace reports whether entry keeps getReserve(its size) free after a file of length, or has no known space.
+func HasSpace(entry *topology.Disk, length uint64, getReserve func(totalBytes uint64) uint64) bool {
+	return entry.AvailableBytes == 0 || entry.AvailableBytes >= getReserve(entry.TotalBytes)+length
+}

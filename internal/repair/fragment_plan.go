@@ -151,14 +151,15 @@ func (p *planner) removeSupersededFragments(encoding *extent.Encoding, durable [
 // not wait for the others, and accepts any zone.
 func (p *planner) chooseAddedFragments(encoding *extent.Encoding, kept []*extent.Fragment, cost topology.DiskCost) []*extent.Fragment {
 	set := encoding.Set
+	reachable := extent.FilterFragments(kept, p.isReachable)
+	draining := extent.FilterFragments(encoding.ListCompleteFragments(), func(disk topology.DiskID) bool { return p.disks[disk] == diskDraining })
+	isMove := len(draining) > 0 && set.IsFullyPlaced(p.snapshot, slices.Concat(kept, draining))
 	activeCost := func(node *topology.Node, disk *topology.Disk) int {
-		if p.disks[disk.Id] != diskActive {
+		if !p.isDestination(disk, set.GetFileLength(), isMove) {
 			return -1
 		}
 		return cost(node, disk)
 	}
-	reachable := extent.FilterFragments(kept, p.isReachable)
-	draining := extent.FilterFragments(encoding.ListCompleteFragments(), func(disk topology.DiskID) bool { return p.disks[disk] == diskDraining })
 	if set.CountCopies(p.snapshot, slices.Concat(reachable, draining)) >= minReachableCopies {
 		added := set.ChooseFragments(p.snapshot, kept, encoding.Fragments, activeCost)
 		if len(added) > 0 || set.CountCopies(p.snapshot, reachable) >= minReachableCopies {

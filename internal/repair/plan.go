@@ -95,7 +95,7 @@ func newPlanner(snapshot *topology.Snapshot, getDowntime func(topology.NodeID) t
 				p.disks[disk.Id] = diskAway
 			case node.Draining:
 				p.disks[disk.Id] = diskDraining
-			case disk.State == topology.DiskState_DISK_STATE_FULL:
+			case isInReserve(disk):
 				p.disks[disk.Id] = diskFull
 			default:
 				p.disks[disk.Id] = diskActive
@@ -262,8 +262,9 @@ func (p *planner) planCopy(row *extent.Row, cost topology.DiskCost) step {
 	if p.isFullyPlaced(row, existing) {
 		return step{}
 	}
+	isMove := p.isFullyPlaced(row, slices.Concat(existing, topology.FilterDisks(p.listIntactDisks(row), p.isDraining)))
 	added := row.GetLayout().ChooseRepairDisk(p.snapshot, existing, func(node *topology.Node, disk *topology.Disk) int {
-		if p.disks[disk.Id] != diskActive || slices.Contains(row.Disks, disk.Id) {
+		if !p.isDestination(disk, row.Length, isMove) || slices.Contains(row.Disks, disk.Id) {
 			return -1
 		}
 		return cost(node, disk)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -231,7 +232,8 @@ func (b *balancer) chooseDisksInZone(row *extent.Row, replicas []*diskLoad, zone
 // files, so its real free space has a veto.
 func isImprovement(source, destination *diskLoad, length float64) bool {
 	return isImbalanced(source, destination) && source.getUtilization(-length) >= destination.getUtilization(length) &&
-		!source.isDestination && !destination.isSource && 2*destination.getAvailableShare() >= source.getAvailableShare()
+		!source.isDestination && !destination.isSource && 2*destination.getAvailableShare() >= source.getAvailableShare() &&
+		extent.HasSpace(destination.disk, uint64(length), disk.GetMoveReserve)
 }
 
 func isImbalanced(source, destination *diskLoad) bool {

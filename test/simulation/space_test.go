@@ -77,7 +77,7 @@ func TestDeletionsFreeAFullClusterDespiteFaults(t *testing.T) {
 		s.runFaultPhase()
 		s.recoverAfterReboots()
 		s.waitUntilReclaimed(lengths, func() {})
-		s.checkProgress(progressTimeout)
+		s.waitUntil("writes resume", progressTimeout, s.sendProbe)
 		s.checkDecommissionOfSmallDisks()
 	})
 }

@@ -138,7 +138,7 @@ func (e *Encoder) planEncoding(row *extent.Row) *extent.Encoding {
 		return nil
 	}
 	set := extent.NewFragmentSet(row, fragmentsPerZone)
-	getReserve := disk.GetCompactionReserve
+	getReserve := disk.GetEncodingReserve
 	if row.IsMerged {
 		// The rewrite that made this extent may have used the reserve, and only this encoding returns it.
 		getReserve = disk.GetJournalReserve
@@ -222,7 +222,7 @@ func (e *Encoder) writeFragments(ctx context.Context, row *extent.Row) error {
 		}
 		if err := cmp.Or(extent.ForEachFragment(encoding.Fragments, func(_ int, fragment *extent.Fragment) error {
 			encoding.Checksums[fragment.Index] = extent.UpdateChecksum(encoding.Checksums[fragment.Index], contents[fragment.Index])
-			return e.Client.WriteFragment(ctx, set, fragment, offset, contents[fragment.Index])
+			return e.Client.WriteFragment(ctx, set, fragment, offset, contents[fragment.Index], row.IsMerged)
 		})...); err != nil {
 			return fmt.Errorf("write the fragments at offset %d: %w", offset, err)
 		}

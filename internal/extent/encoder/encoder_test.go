@@ -166,7 +166,7 @@ func TestI19DamageDuringAnAttemptKeepsTheReplicas(t *testing.T) {
 			attempt := gateway.NewEncoder()
 			attempt.AfterStep = func(step encoder.Step, encoding *extent.Encoding) {
 				if step == encoder.StepWritten {
-					require.NoError(t, gateway.Client.WriteFragment(t.Context(), encoding.Set, encoding.Fragments[14], 0, make([]byte, extent.SectorContentSize)))
+					require.NoError(t, gateway.Client.WriteFragment(t.Context(), encoding.Set, encoding.Fragments[14], 0, make([]byte, extent.SectorContentSize), false))
 				}
 			}
 			require.Error(t, attempt.Encode(t.Context(), object.GetExtent()))
@@ -257,8 +257,8 @@ func TestFullClusterEncodesWithinHalfOfItsReserve(t *testing.T) {
 			}
 		})
 		// The map is outdated for these two.
-		cluster.GetDisk(1).SetUsage(diskSize, reserve/4)
-		cluster.GetDisk(2).SetUsage(diskSize, reserve/4)
+		cluster.GetDisk(1).SetUsage(diskSize, reserve/2)
+		cluster.GetDisk(2).SetUsage(diskSize, reserve/2)
 		require.True(t, extent.HasStatus(gateway.NewEncoder().Encode(t.Context(), object.GetExtent()), extent.Status_STATUS_DISK_FULL))
 		require.Zero(t, cluster.CountFragmentFiles())
 

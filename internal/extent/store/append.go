@@ -75,12 +75,12 @@ func (c *appendFileCache) closeFiles() {
 }
 
 // appendBatch durably writes a writer's batch. A repeated request rewrites the same bytes (I10).
-func (v *volume) appendBatch(class flow.Class, id extent.ID, offset int64, data []byte, mayUseReserve bool) error {
+func (v *volume) appendBatch(class flow.Class, id extent.ID, offset int64, data []byte, purpose writePurpose) error {
 	opened, err := v.checkAppend(id, uint64(offset))
 	if err != nil {
 		return err
 	}
-	err = v.space.runWrite(uint64(len(data)), mayUseReserve, func() (err error) {
+	err = v.space.runWrite(uint64(len(data)), purpose, func() (err error) {
 		if opened == nil {
 			if opened, err = v.openAppendFile(id); err != nil {
 				return err

@@ -113,11 +113,11 @@ func (v *volume) readSectors(ctx context.Context, class flow.Class, path string,
 }
 
 // writeFragment stores content in the partial file.
-func (v *volume) writeFragment(file *extent.FragmentFile, offset uint64, content []byte, mayUseReserve bool) error {
+func (v *volume) writeFragment(file *extent.FragmentFile, offset uint64, content []byte, purpose writePurpose) error {
 	buffer := getAlignedBuffer(int(extent.GetSectorOffset(uint64(len(content)))))
 	defer putAlignedBuffer(buffer)
 	sectors := file.AppendSectors((*buffer)[:0], offset, content)
-	return v.space.runWrite(uint64(len(sectors)), mayUseReserve, func() error {
+	return v.space.runWrite(uint64(len(sectors)), purpose, func() error {
 		if offset == 0 {
 			// The parent is named too, so that its own name is durable even if an earlier process created it.
 			if err := errors.Join(v.device.MakeDirectory(v.device.Join(FragmentDirectoryName)), v.device.MakeDirectory(getFragmentDirectory(v.device, file.Set.ExtentId))); err != nil {

@@ -180,7 +180,13 @@ func (s *fragmentServer) serveWrite(ctx context.Context, target *volume, request
 	if err := s.config.Throttle.Wait(ctx, flow.DirectionIn, len(request.Data)); err != nil {
 		return err
 	}
-	return target.scheduler.Run(ctx, flow.ClassBackground, func() error { return target.writeFragment(request.File, request.Offset, request.Data, true) })
+	purpose := purposeEncoding
+	if request.IsMerged {
+		purpose = purposeCompletion
+	}
+	return target.scheduler.Run(ctx, flow.ClassBackground, func() error {
+		return target.writeFragment(request.File, request.Offset, request.Data, purpose)
+	})
 }
 
 func (s *fragmentServer) serveFinish(ctx context.Context, target *volume, request *extent.FragmentRequest, _ *extent.FragmentResponse) error {
@@ -251,7 +257,7 @@ func (s *fragmentServer) rebuildPartialFile(ctx context.Context, target *volume,
 		if err != nil {
 			return err
 		}
-		return target.scheduler.Run(ctx, flow.ClassBackground, func() error { return target.writeFragment(file, offset, content, false) })
+		return target.scheduler.Run(ctx, flow.ClassBackground, func() error { return target.writeFragment(file, offset, content, purposeRestore) })
 	}
 	// One sector goes first and alone: it creates the directory, and finds the sources that fail.
 	if err := rebuildWindow(ctx, 0, extent.SectorContentSize); err != nil {

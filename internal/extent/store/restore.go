@@ -155,10 +155,14 @@ func (r *restorer) flush(ctx context.Context, level syncLevel) error {
 		data = r.buffer[:size]
 	}
 	if len(data) > 0 || level.data {
+		purpose := purposeRestore
+		if r.isFenced {
+			purpose = purposeCompletion
+		}
 		addedBytes := max(r.offset+uint64(len(data)), r.localLength) - max(r.offset, r.localLength)
 		if err := r.target.scheduler.Run(ctx, flow.ClassBackground, func() error {
 			r.detectDamage(data)
-			if err := r.target.space.runWrite(addedBytes, r.isFenced, func() error { return r.target.write(flow.ClassBackground, r.id, int64(r.offset), data, level) }); err != nil {
+			if err := r.target.space.runWrite(addedBytes, purpose, func() error { return r.target.write(flow.ClassBackground, r.id, int64(r.offset), data, level) }); err != nil {
 				return err
 			}
 			return r.verifyOverwrite(data)

@@ -25,16 +25,23 @@ func getAvailableBytes(t *testing.T, device *disk.Disk) uint64 {
 
 func TestOnlyCompactionAppendsToAFullDiskAndLeavesTheJournalReserve(t *testing.T) {
 	const appendSize = 64 << 10
-	for isBackground, expected := range map[bool]uint64{false: testReserve - appendSize, true: testJournalReserve} {
+	for _, test := range []struct {
+		isBackground           bool
+		initialBytes, expected uint64
+	}{
+		{false, 2 * testReserve, testReserve - appendSize},
+		{true, 2 * testReserve, testJournalReserve + testReserve/8}, // Clients can still write to this disk.
+		{true, testReserve - appendSize, testJournalReserve},
+	} {
 		extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
-			cluster.GetDisk(1).SetUsage(testDiskSize, 2*testReserve)
-			request := &extent.AppendRequest{Disk: 1, ExtentId: 7, Data: make([]byte, appendSize), Background: isBackground}
+			cluster.GetDisk(1).SetUsage(testDiskSize, test.initialBytes)
+			request := &extent.AppendRequest{Disk: 1, ExtentId: 7, Data: make([]byte, appendSize), Background: test.isBackground}
 			var err error
 			for ; err == nil && request.Offset < 2*testReserve; request.Offset += appendSize {
 				_, err = extent.CallDisk(t.Context(), gateway.Client, extent.AppendMethod, 1, request, time.Second)
 			}
 			require.True(t, extent.HasStatus(err, extent.Status_STATUS_DISK_FULL), "error: %v", err)
-			require.Equal(t, expected, getAvailableBytes(t, cluster.GetDisk(1)))
+			require.Equal(t, test.expected, getAvailableBytes(t, cluster.GetDisk(1)))
 		})
 	}
 }
@@ -62,6 +69,30 @@ func TestBackgroundWritesLeaveTheHeadroomOfClients(t *testing.T) {
 		time.Sleep(time.Second)
 		appendBytes(9, testReserve, false)
 		require.EqualValues(t, testReserve-appendSize, getAvailableBytes(t, cluster.GetDisk(1)))
+	})
+}
+
+func TestRestoreStopsAtTheReserveAndLeavesTheDiskWritable(t *testing.T) {
+	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		object := extenttest.WriteFiveCopies(gateway, 100<<10)
+		id, disks := object.GetExtent(), object.Segments[0].Disks
+		length, device := uint64(len(cluster.ReadReplica(disks[0], id))), cluster.GetDisk(disks[0])
+		restoreReplica := func() error {
+			cluster.TruncateReplica(disks[0], id, 0)
+			request := &extent.RestoreRequest{Disk: disks[0], ExtentId: uint64(id), Length: length, Sources: disks}
+			_, err := gateway.Client.Restore(t.Context(), request, func(extent.RestoreStep) {})
+			return err
+		}
+		time.Sleep(time.Second)
+		device.SetUsage(testDiskSize, testReserve+extent.Alignment-length)
+		require.NoError(t, restoreReplica())
+		usage, err := device.Usage()
+		require.NoError(t, err)
+		require.Less(t, usage.AvailableBytes, uint64(testReserve))
+		require.False(t, usage.IsFull())
+
+		device.SetUsage(testDiskSize, testReserve-extent.Alignment-length)
+		require.True(t, extent.HasStatus(restoreReplica(), extent.Status_STATUS_DISK_FULL))
 	})
 }
 

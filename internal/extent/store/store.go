@@ -200,8 +200,9 @@ func (s *Store) serveAppend(ctx context.Context, target *volume, request *extent
 	if err := checkAligned(request.Offset, uint64(len(request.Data))); err != nil {
 		return err
 	}
-	class := getAppendClass(request)
+	class, purpose := getAppendClass(request), purposeEvacuation
 	if !request.Background {
+		purpose = purposeClient
 		s.config.Throttle.AddClientBytes(len(request.Data))
 	}
 	if request.Background && !request.SkipThrottle {
@@ -211,7 +212,7 @@ func (s *Store) serveAppend(ctx context.Context, target *volume, request *extent
 	}
 	startedAt := time.Now()
 	if err := target.scheduler.Run(ctx, class, func() error {
-		return target.appendBatch(class, extent.ID(request.ExtentId), int64(request.Offset), request.Data, request.Background)
+		return target.appendBatch(class, extent.ID(request.ExtentId), int64(request.Offset), request.Data, purpose)
 	}); err != nil {
 		return err
 	}

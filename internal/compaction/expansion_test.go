@@ -42,6 +42,22 @@ func (f *fixture) deleteEncodedObjects(extentIndex, deletedCount int) {
 	}
 }
 
+// completeReplicas does the part of repair for the fifth copies that a disk has refused.
+func (f *fixture) completeReplicas() {
+	for _, row := range f.listUsedRows() {
+		if row.State != extent.State_STATE_CLOSED || len(row.IncompleteDisks) == 0 {
+			continue
+		}
+		request := &extent.RestoreRequest{Disk: row.IncompleteDisks[0], ExtentId: row.Id, Length: row.Length, Sources: row.WriteDisks}
+		if _, err := f.extents.Nodes[0].Client.Restore(f.t.Context(), request, func(extent.RestoreStep) {}); err == nil {
+			require.NoError(f.t, f.extents.Table.UpdateExtent(f.t.Context(), extent.ID(row.Id), func(row *extent.Row) (*extent.Row, error) {
+				row.IncompleteDisks = nil
+				return row, nil
+			}))
+		}
+	}
+}
+
 func (f *fixture) sumAvailableBytes() (byteCount uint64) {
 	for _, node := range f.extents.Nodes {
 		for _, device := range node.Disks {
@@ -111,6 +127,7 @@ func TestDeletionsFreeSpaceInAFullEncodedCluster(t *testing.T) {
 		f.startCompaction()
 		f.extents.WaitUntil(5*time.Minute, func() bool {
 			time.Sleep(testInterval / 5)
+			f.completeReplicas()
 			f.dropEncodedReplicas()
 			f.publishSpace()
 			require.Greater(t, f.sumAvailableBytes(), initialBytes/2, "the copies have left no room for their fragments")

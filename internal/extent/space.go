@@ -17,3 +17,9 @@ func GetMaxLength(snapshot *topology.Snapshot) uint64 {
 func HasSpace(entry *topology.Disk, length uint64, getReserve func(totalBytes uint64) uint64) bool {
 	return entry.AvailableBytes == 0 || entry.AvailableBytes >= getReserve(entry.TotalBytes)+length
 }
+
+// IsInReserve reports whether entry, which may be nil, takes no restored bytes.
+// Clients may still write to it, if background work has filled it.
+func IsInReserve(entry *topology.Disk) bool {
+	return entry != nil && (entry.State == topology.DiskState_DISK_STATE_FULL || !HasSpace(entry, 0, disk.GetReserve))
+}

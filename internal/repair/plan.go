@@ -95,7 +95,7 @@ func newPlanner(snapshot *topology.Snapshot, getDowntime func(topology.NodeID) t
 				p.disks[disk.Id] = diskAway
 			case node.Draining:
 				p.disks[disk.Id] = diskDraining
-			case isInReserve(disk):
+			case extent.IsInReserve(disk):
 				p.disks[disk.Id] = diskFull
 			default:
 				p.disks[disk.Id] = diskActive

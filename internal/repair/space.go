@@ -14,8 +14,3 @@ func (p *planner) isDestination(entry *topology.Disk, length uint64, isMove bool
 	}
 	return p.disks[entry.Id] == diskActive && extent.HasSpace(entry, length, getReserve)
 }
-
-// isInReserve reports whether entry takes no restored bytes. Clients may still write to it, if background work has filled it.
-func isInReserve(entry *topology.Disk) bool {
-	return entry.State == topology.DiskState_DISK_STATE_FULL || !extent.HasSpace(entry, 0, disk.GetReserve)
-}

@@ -75,7 +75,7 @@ func IsEncodable(snapshot *topology.Snapshot, row *extent.Row) bool {
 func awaitsRepair(snapshot *topology.Snapshot, row *extent.Row) bool {
 	return slices.ContainsFunc(row.IncompleteDisks, func(id topology.DiskID) bool {
 		entry, _ := snapshot.FindDisk(id)
-		return entry.GetState() != topology.DiskState_DISK_STATE_FULL || len(row.ListCompleteDisks()) == 0
+		return !extent.IsInReserve(entry) || len(row.ListCompleteDisks()) == 0
 	})
 }
 
@@ -144,11 +144,11 @@ func (e *Encoder) planEncoding(row *extent.Row) *extent.Encoding {
 		getReserve = disk.GetJournalReserve
 	}
 	fragments := set.ChooseFragments(snapshot, nil, nil, func(_ *topology.Node, entry *topology.Disk) int {
-		isFull := entry.State == topology.DiskState_DISK_STATE_FULL
-		switch isKnown := isFull || entry.AvailableBytes > 0; {
+		isKnown := entry.State == topology.DiskState_DISK_STATE_FULL || entry.AvailableBytes > 0
+		switch {
 		case !e.Client.IsReachable(entry.Id), isKnown && entry.AvailableBytes <= getReserve(entry.TotalBytes)+set.GetFileLength():
 			return -1
-		case isFull, isKnown && entry.AvailableBytes < disk.GetReserve(entry.TotalBytes):
+		case extent.IsInReserve(entry):
 			return 1
 		default:
 			return 0

@@ -59,15 +59,13 @@ type coldLimits struct {
 	coldTime, overdueTime int64
 	// epochCount is the least age of a cold extent in epochs, so that a clock that is ahead does not encode recent data (I14).
 	epochCount uint32
-	// isMergedOnly means that the disks have space only for the encodings that earlier rewrites still need.
-	isMergedOnly bool
 }
 
 // beginColdPass decides whether this pass encodes. A merge would lower the redundancy if no encoding could follow it.
 func (s *Service) beginColdPass(isUnchecked bool) {
 	snapshot, age := s.config.View.Snapshot(), s.config.EncodeAfter
 	s.cold.turns.beginPass()
-	if s.cold.small = nil; age == 0 || isUnchecked || !s.encoder.HasPlacement(true) {
+	if s.cold.small = nil; age == 0 || isUnchecked || !s.mayEncodeRewrites() {
 		s.cold.limits.Store(nil)
 		return
 	}
@@ -81,7 +79,7 @@ func (s *Service) beginColdPass(isUnchecked bool) {
 		age = min(age, lowSpaceEncodeAfter)
 	}
 	coldTime := s.config.Clock.Wall().Add(-age)
-	limits := &coldLimits{coldTime: coldTime.Unix(), overdueTime: coldTime.Add(-age).Unix(), isMergedOnly: !s.encoder.HasPlacement(false)}
+	limits := &coldLimits{coldTime: coldTime.Unix(), overdueTime: coldTime.Add(-age).Unix()}
 	if interval := s.config.Retention.EpochInterval; interval > 0 && age > 0 {
 		limits.epochCount = uint32(age.Round(interval) / interval)
 	}
@@ -92,12 +90,16 @@ func (s *Service) beginColdPass(isUnchecked bool) {
 func (s *Service) isCold(row *extent.Row) bool {
 	limits, snapshot := s.cold.limits.Load(), s.config.View.Snapshot()
 	return limits != nil && encoder.IsEncodable(snapshot, row) &&
-		(row.IsMerged || !limits.isMergedOnly && row.ClosedTime <= limits.coldTime && extent.ID(row.Id).Epoch()+limits.epochCount <= snapshot.Epoch)
+		(row.IsMerged || row.ClosedTime <= limits.coldTime && extent.ID(row.Id).Epoch()+limits.epochCount <= snapshot.Epoch)
 }
 
 // mayExpand reports whether replicas that replace fragments now would be encoded again. A pass can outlast the start of an outage.
 func (s *Service) mayExpand() bool {
-	return s.cold.limits.Load() != nil && s.encoder.HasPlacement(true)
+	return s.cold.limits.Load() != nil && s.mayEncodeRewrites()
+}
+
+func (s *Service) mayEncodeRewrites() bool {
+	return s.encoder.HasPlacement(&extent.Row{IsMerged: true})
 }
 
 // estimateTurns divides the encoded extents among consecutive passes. A pass that estimated all of a leader's 500,000
@@ -220,6 +222,9 @@ func (s *Service) processColdExtent(next candidate) error {
 		if next.isMerge = true; s.fitsShare(next, false) {
 			return s.startReclamation(next)
 		}
+	}
+	if !s.encoder.HasPlacement(row) {
+		return nil
 	}
 	if _, isClaimed := s.reclaiming.LoadOrStore(row.Id, next.shard); isClaimed {
 		return nil

@@ -6,8 +6,8 @@ const maxReservedBytes = 1 << 30
 // and the journal may use them.
 func GetReserve(totalBytes uint64) uint64 { return min(maxReservedBytes, totalBytes/50) }
 
-// GetEncodingReserve returns the part of GetReserve that only the fragments of a merged extent may use. Clients take the space that
-// other encodings free, so those can lower every disk to this level. An extent can then still be evacuated.
+// GetEncodingReserve returns the part of GetReserve that an encoding leaves on a disk on which it frees nothing. Clients take what
+// it frees elsewhere, so encodings can lower every disk to this level. An extent can then still be evacuated.
 func GetEncodingReserve(totalBytes uint64) uint64 { return GetReserve(totalBytes) * 5 / 8 }
 
 // GetCompactionReserve returns the part of GetReserve that compaction does not plan to use on a disk that is not full.

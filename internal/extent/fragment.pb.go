@@ -108,8 +108,8 @@ type FragmentRequest struct {
 	IsLarge bool `protobuf:"varint,11,opt,name=is_large,json=isLarge,proto3" json:"is_large,omitempty"`
 	// Combine: a client waits, so nothing is throttled.
 	IsForClient bool `protobuf:"varint,12,opt,name=is_for_client,json=isForClient,proto3" json:"is_for_client,omitempty"`
-	// Write: Row.is_merged, which admits more of the disk's reserve.
-	IsMerged bool `protobuf:"varint,13,opt,name=is_merged,json=isMerged,proto3" json:"is_merged,omitempty"`
+	// Write: the disk has a replica of the extent, or that is merged. It admits more of the disk's reserve.
+	ReturnsSpace bool `protobuf:"varint,13,opt,name=returns_space,json=returnsSpace,proto3" json:"returns_space,omitempty"`
 	// Write.
 	Data          []byte `protobuf:"bytes,15,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -230,9 +230,9 @@ func (x *FragmentRequest) GetIsForClient() bool {
 	return false
 }
 
-func (x *FragmentRequest) GetIsMerged() bool {
+func (x *FragmentRequest) GetReturnsSpace() bool {
 	if x != nil {
-		return x.IsMerged
+		return x.ReturnsSpace
 	}
 	return false
 }
@@ -519,7 +519,7 @@ const file_internal_extent_fragment_proto_rawDesc = "" +
 	"\x03set\x18\x01 \x01(\v2\x18.tyto.extent.FragmentSetR\x03set\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x03 \x01(\bR\tisPartial\"\xf1\x03\n" +
+	"is_partial\x18\x03 \x01(\bR\tisPartial\"\xf9\x03\n" +
 	"\x0fFragmentRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12-\n" +
 	"\x04file\x18\x02 \x01(\v2\x19.tyto.extent.FragmentFileR\x04file\x12\x16\n" +
@@ -535,8 +535,8 @@ const file_internal_extent_fragment_proto_rawDesc = "" +
 	"\x10queue_timeout_ms\x18\n" +
 	" \x01(\rR\x0equeueTimeoutMs\x12\x19\n" +
 	"\bis_large\x18\v \x01(\bR\aisLarge\x12\"\n" +
-	"\ris_for_client\x18\f \x01(\bR\visForClient\x12\x1b\n" +
-	"\tis_merged\x18\r \x01(\bR\bisMerged\x12\x12\n" +
+	"\ris_for_client\x18\f \x01(\bR\visForClient\x12#\n" +
+	"\rreturns_space\x18\r \x01(\bR\freturnsSpace\x12\x12\n" +
 	"\x04data\x18\x0f \x01(\fR\x04dataB\v\n" +
 	"\t_checksum\"N\n" +
 	"\n" +

@@ -34,12 +34,12 @@ func newFragmentRequest(set *FragmentSet, fragment *Fragment) *FragmentRequest {
 }
 
 // WriteFragment stores content at offset of the partial file of fragment, without a sync.
-func (c *Client) WriteFragment(ctx context.Context, set *FragmentSet, fragment *Fragment, offset uint64, content []byte, isMerged bool) error {
+func (c *Client) WriteFragment(ctx context.Context, set *FragmentSet, fragment *Fragment, offset uint64, content []byte, returnsSpace bool) error {
 	if err := c.throttle.Wait(ctx, flow.DirectionOut, len(content)); err != nil {
 		return err
 	}
 	request := newFragmentRequest(set, fragment)
-	request.Offset, request.Data, request.IsMerged = offset, content, isMerged
+	request.Offset, request.Data, request.ReturnsSpace = offset, content, returnsSpace
 	_, err := CallDisk(ctx, c, WriteFragmentMethod, fragment.Disk, request, BackgroundReadTimeout)
 	return err
 }

@@ -53,7 +53,7 @@ func (m *FragmentRequest) CloneVT() *FragmentRequest {
 	r.QueueTimeoutMs = m.QueueTimeoutMs
 	r.IsLarge = m.IsLarge
 	r.IsForClient = m.IsForClient
-	r.IsMerged = m.IsMerged
+	r.ReturnsSpace = m.ReturnsSpace
 	if rhs := m.Checksum; rhs != nil {
 		tmpVal := *rhs
 		r.Checksum = &tmpVal
@@ -275,7 +275,7 @@ func (this *FragmentRequest) EqualVT(that *FragmentRequest) bool {
 	if this.IsForClient != that.IsForClient {
 		return false
 	}
-	if this.IsMerged != that.IsMerged {
+	if this.ReturnsSpace != that.ReturnsSpace {
 		return false
 	}
 	if string(this.Data) != string(that.Data) {
@@ -532,9 +532,9 @@ func (m *FragmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
-	if m.IsMerged {
+	if m.ReturnsSpace {
 		i--
-		if m.IsMerged {
+		if m.ReturnsSpace {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -970,7 +970,7 @@ func (m *FragmentRequest) SizeVT() (n int) {
 	if m.IsForClient {
 		n += 2
 	}
-	if m.IsMerged {
+	if m.ReturnsSpace {
 		n += 2
 	}
 	l = len(m.Data)
@@ -1557,7 +1557,7 @@ func (m *FragmentRequest) UnmarshalVT(dAtA []byte) error {
 			m.IsForClient = bool(v != 0)
 		case 13:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsMerged", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturnsSpace", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1574,7 +1574,7 @@ func (m *FragmentRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsMerged = bool(v != 0)
+			m.ReturnsSpace = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Data", wireType)
@@ -2726,7 +2726,7 @@ func (m *FragmentRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.IsForClient = bool(v != 0)
 		case 13:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsMerged", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturnsSpace", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2743,7 +2743,7 @@ func (m *FragmentRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsMerged = bool(v != 0)
+			m.ReturnsSpace = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Data", wireType)

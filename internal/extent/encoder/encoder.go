@@ -125,9 +125,12 @@ func (e *Encoder) reportStep(step Step, encoding *extent.Encoding) {
 	}
 }
 
-// HasPlacement reports whether enough disks are reachable and have space for the fragments of an extent with that Row.IsMerged.
-func (e *Encoder) HasPlacement(isMerged bool) bool {
-	return e.planEncoding(&extent.Row{IsMerged: isMerged}) != nil
+// HasPlacement reports whether enough disks are reachable and have space for the fragments of row.
+func (e *Encoder) HasPlacement(row *extent.Row) bool { return e.planEncoding(row) != nil }
+
+// returnsSpace reports whether a fragment of row on a disk precedes a larger deletion there, or completes a rewrite that has used the reserve.
+func returnsSpace(row *extent.Row, id topology.DiskID) bool {
+	return row.IsMerged || slices.Contains(row.ListCompleteDisks(), id)
 }
 
 // planEncoding returns nil without a disk for every fragment.
@@ -138,12 +141,11 @@ func (e *Encoder) planEncoding(row *extent.Row) *extent.Encoding {
 		return nil
 	}
 	set := extent.NewFragmentSet(row, fragmentsPerZone)
-	getReserve := disk.GetEncodingReserve
-	if row.IsMerged {
-		// The rewrite that made this extent may have used the reserve, and only this encoding returns it.
-		getReserve = disk.GetJournalReserve
-	}
 	fragments := set.ChooseFragments(snapshot, nil, nil, func(_ *topology.Node, entry *topology.Disk) int {
+		getReserve := disk.GetEncodingReserve
+		if returnsSpace(row, entry.Id) {
+			getReserve = disk.GetJournalReserve
+		}
 		isKnown := entry.State == topology.DiskState_DISK_STATE_FULL || entry.AvailableBytes > 0
 		switch {
 		case !e.Client.IsReachable(entry.Id), isKnown && entry.AvailableBytes <= getReserve(entry.TotalBytes)+set.GetFileLength():
@@ -222,7 +224,7 @@ func (e *Encoder) writeFragments(ctx context.Context, row *extent.Row) error {
 		}
 		if err := cmp.Or(extent.ForEachFragment(encoding.Fragments, func(_ int, fragment *extent.Fragment) error {
 			encoding.Checksums[fragment.Index] = extent.UpdateChecksum(encoding.Checksums[fragment.Index], contents[fragment.Index])
-			return e.Client.WriteFragment(ctx, set, fragment, offset, contents[fragment.Index], row.IsMerged)
+			return e.Client.WriteFragment(ctx, set, fragment, offset, contents[fragment.Index], returnsSpace(row, fragment.Disk))
 		})...); err != nil {
 			return fmt.Errorf("write the fragments at offset %d: %w", offset, err)
 		}

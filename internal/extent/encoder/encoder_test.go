@@ -256,14 +256,34 @@ func TestFullClusterEncodesWithinHalfOfItsReserve(t *testing.T) {
 				}
 			}
 		})
-		// The map is outdated for these two.
-		cluster.GetDisk(1).SetUsage(diskSize, reserve/2)
-		cluster.GetDisk(2).SetUsage(diskSize, reserve/2)
+		// The map is outdated for two disks of a zone that have no replica.
+		disks := topology.SubtractDisks([]topology.DiskID{1, 2, 3, 4, 5, 6}, cluster.GetRow(object.GetExtent()).Disks)
+		cluster.GetDisk(disks[0]).SetUsage(diskSize, reserve/2)
+		cluster.GetDisk(disks[1]).SetUsage(diskSize, reserve/2)
 		require.True(t, extent.HasStatus(gateway.NewEncoder().Encode(t.Context(), object.GetExtent()), extent.Status_STATUS_DISK_FULL))
 		require.Zero(t, cluster.CountFragmentFiles())
 
-		cluster.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.Nodes[0].Disks[0].AvailableBytes = reserve / 2 })
-		cluster.GetDisk(2).SetUsage(diskSize, reserve-1)
+		cluster.UpdateMap(func(snapshot *topology.Snapshot) {
+			entry, _ := snapshot.FindDisk(disks[0])
+			entry.AvailableBytes = reserve / 2
+		})
+		cluster.GetDisk(disks[1]).SetUsage(diskSize, reserve-1)
+		encodeAndDropReplicas(t, cluster, object.GetExtent())
+		gateway.RequireReadable(object)
+	})
+}
+
+// Otherwise two such disks of one zone would stop all encodings, although those would free them.
+func TestEncodingUsesMoreOfTheReserveOfADiskWithAReplica(t *testing.T) {
+	const diskSize, availableBytes = 50 << 20, 400 << 10
+	runWithClosedExtent(t, 100<<10, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node, object *extenttest.Object) {
+		cluster.UpdateMap(func(snapshot *topology.Snapshot) {
+			for _, id := range cluster.GetRow(object.GetExtent()).Disks {
+				entry, _ := snapshot.FindDisk(id)
+				entry.State, entry.TotalBytes, entry.AvailableBytes = topology.DiskState_DISK_STATE_FULL, diskSize, availableBytes
+				cluster.GetDisk(id).SetUsage(diskSize, availableBytes)
+			}
+		})
 		encodeAndDropReplicas(t, cluster, object.GetExtent())
 		gateway.RequireReadable(object)
 	})

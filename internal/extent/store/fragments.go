@@ -181,7 +181,7 @@ func (s *fragmentServer) serveWrite(ctx context.Context, target *volume, request
 		return err
 	}
 	purpose := purposeEncoding
-	if request.IsMerged {
+	if request.ReturnsSpace {
 		purpose = purposeCompletion
 	}
 	return target.scheduler.Run(ctx, flow.ClassBackground, func() error {

@@ -23,7 +23,8 @@ const (
 	purposeEvacuation
 	// purposeEncoding stops at disk.GetEncodingReserve.
 	purposeEncoding
-	// purposeCompletion stops only at the journal's reserve. It is a seal or the encoding of a merged extent, without which no space is freed.
+	// purposeCompletion stops only at the journal's reserve. It is a seal, or an encoding with FragmentRequest.ReturnsSpace,
+	// without which no space is freed.
 	purposeCompletion
 )
 

@@ -68,7 +68,7 @@ func (s *search) addDivergedVersions(ctx context.Context, node topology.NodeID, 
 		return nil, err
 	}
 	return response.ResumeKey, visitRecords(response, func(key string, version *metadata.Object) {
-		if known := versions[key]; known == nil || known.ModifiedTime < version.ModifiedTime {
+		if known := versions[key]; known == nil || isNewerRecord(version, known) {
 			versions[key] = version
 		}
 	})
@@ -86,7 +86,7 @@ func (s *search) removeServedVersions(ctx context.Context, span keys.Span, versi
 		})
 		if err == nil {
 			err = visitRecords(response, func(key string, served *metadata.Object) {
-				if version := versions[key]; bytes.Equal(served.WriteId, version.GetWriteId()) || served.ModifiedTime > version.GetModifiedTime() {
+				if version := versions[key]; version != nil && isServed(version, served) {
 					delete(versions, key)
 				}
 			})
@@ -96,6 +96,23 @@ func (s *search) removeServedVersions(ctx context.Context, span keys.Span, versi
 		}
 	}
 	return nil
+}
+
+// isNewerRecord compares two records of one history. New tags change only the revision.
+func isNewerRecord(record, other *metadata.Object) bool {
+	if record.ModifiedTime == other.ModifiedTime && bytes.Equal(record.WriteId, other.WriteId) {
+		return record.Revision > other.Revision
+	}
+	return record.ModifiedTime > other.ModifiedTime
+}
+
+// isServed reports whether the cluster's record is diverged or a later write. Tags have no time, and compaction raises the revision
+// in either history, so any difference in the tags of one version counts as a loss.
+func isServed(diverged, served *metadata.Object) bool {
+	if served.ModifiedTime == diverged.ModifiedTime {
+		return served.ComputeFingerprint() == diverged.ComputeFingerprint()
+	}
+	return served.ModifiedTime > diverged.ModifiedTime
 }
 
 func visitRecords(response *metadata.ReadResponse, visit func(objectKey string, record *metadata.Object)) error {

@@ -18,6 +18,7 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata"
 	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 	"github.com/tyto-store/tyto/internal/metadata/metadatatest"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // benchmarkCluster is nine replicas and three gateways in one process, on memory disks.
@@ -104,6 +105,25 @@ func BenchmarkPutObjectAtFixedRate(b *testing.B) {
 func BenchmarkOverwriteOneKey(b *testing.B) {
 	c := startBenchmarkCluster(b)
 	c.measure(1000, func(client *metadataclient.Client, _ int) error { return c.putKey(client, "manifest") })
+}
+
+// Without stored results, the shard has the rules of protocol version 4.
+func BenchmarkConditionalCallsOnOneKey(b *testing.B) {
+	for _, storesResult := range []bool{false, true} {
+		b.Run(fmt.Sprint("storesResult=", storesResult), func(b *testing.B) {
+			c := startBenchmarkCluster(b)
+			require.NoError(b, c.putKey(c.clients[0], "manifest"))
+			c.measure(1000, func(client *metadataclient.Client, _ int) error {
+				id := extent.NewWriteID()
+				conditions := &metadata.Conditions{IfMatch: []*metadata.ETag{{Any: true}}, RequestId: id[:], CallId: id[:], StoresResult: storesResult}
+				return client.PutObject(b.Context(), c.bucket, "manifest", makeCurrentObject(string(id[:]), makePart(0, extent.NewID(1), 1)), conditions)
+			})
+			start := time.Now()
+			cutoff := &metadata.ActivityTime{UnixMilliseconds: start.UnixMilli()}
+			require.NoError(b, c.clients[0].ExpireCallResults(b.Context(), &topology.Shard{}, cutoff))
+			b.ReportMetric(time.Since(start).Seconds(), "expiry-s")
+		})
+	}
 }
 
 func BenchmarkDeleteObject(b *testing.B) {

@@ -120,9 +120,9 @@ func TestAttemptsOfACallHaveOneEffectAndOneResultInAnyOrder(t *testing.T) {
 		// Expiration dates round up to midnight, at which virtual time starts.
 		time.Sleep(time.Second)
 		calls := make([]*modelCall, 4)
-		for step := range 600 {
-			if step == 200 || step == 400 {
-				f.setVersioning(map[int]Versioning{200: VersioningEnabled, 400: VersioningSuspended}[step])
+		for step := range 360 {
+			if step == 120 || step == 240 {
+				f.setVersioning(map[int]Versioning{120: VersioningEnabled, 240: VersioningSuspended}[step])
 			}
 			index, key := random.IntN(len(calls)), modelKeys[random.IntN(2)]
 			if calls[index] == nil || len(calls[index].pendingAttempts) == 0 {

@@ -49,5 +49,16 @@ A retry with the flag also looks for a result under the former ID.
 
 An identified conditional call reads one more row on each replica. A refusal writes a row too, and one that a gateway finds takes a commit. Other requests are unchanged.
 
+`BenchmarkConditionalCallsOnOneKey` makes 600,000 calls on one key, with nine replicas and three gateways in one process, on memory disks and four cores of a machine that others were using. Three alternating runs:
+
+| | Rules of 0.4 | Stored results |
+|---|---|---|
+| CPU for each call, of all replicas together, in µs | 188, 187, 257 | 215, 234, 336 |
+| Calls a second | 18,400, 18,200, 7,700 | 17,100, 14,300, 6,100 |
+| Deleting all results afterwards, in seconds | | 8, 12, 27 |
+
+So a conditional call costs 14 to 31% more CPU in the journal, and its deletion comes on top; that ran at least 3.6 times as fast as the calls. On nine processes, at 600 to 1,200 PUTs a second, the difference was below the noise:
+1.3 to 2.5 ms of CPU for each PUT before, and 1.7 to 2.1 ms after. A shard with all 6 million results, or on a real disk, was not measured.
+
 **Tests.** `TestCallsMatchAModelInAnyOrderOfAttempts` sends attempts in random orders to a shard that restarts, splits and merges. `TestAttemptsOfACallHaveOneEffectAndOneResultInAnyOrder` does so for whole operations
 in each state of versioning, with another session for each attempt. `TestCallThatStraddlesTheUpgradeHasOneEffect`, `TestCallResultExpiresAfterItsLifetimeAndTwoEpochs`.

@@ -8,7 +8,7 @@
 Only the commit path of new bytes checked for a new default.
 
 **Fix.** The commit that shares bytes takes the bucket under which it was decided, and is never repeated: any change of the configuration starts the copy again from its read. Copying the check of the
-default to this path would have left the next setting to be forgotten in the same way. The only other command that stores a version by name is the completion, whose exception docs/encryption.md states.
+default to this path would have left the next setting to be forgotten in the same way. A completion checks the default before each of its commits.
 
 **Cost.** One more read for a copy that overlaps a change of the configuration.
 

@@ -106,8 +106,8 @@ func (g *group) advanceElection() {
 	g.scheduleCampaign(g.getRetryDelay())
 	g.repeatPolls() // The reports tell a replica that it was removed.
 	_ = g.node.ForgetLeader()
-	// A replica with a stalled disk leaves the election to the others for as long as they may need.
-	isYielding := g.store.isDiskStalled && g.store.now.Sub(g.election.lastContact) < 2*g.getTiming().RecoveryWait
+	// A stalled replica leaves the election to the others for as long as they may need.
+	isYielding := g.isStalled() && g.store.now.Sub(g.election.lastContact) < 2*g.getTiming().RecoveryWait
 	if g.mayCampaign() && !isYielding {
 		g.election.hasMinorityPreVote = false
 		clear(g.deferredResponses)

@@ -48,6 +48,7 @@ type group struct {
 	election   election
 	boots      bootVector
 	divergence divergence
+	backlog    rangeChangeBacklog
 	// confirmedContact is when the replica last had a leader and an entry of its term, or 0.
 	confirmedContact clock.Instant
 	// deferredResponses wait for the response of a second zone, by sender.
@@ -157,7 +158,7 @@ func (g *group) closeNode() {
 		g.endLeadership()
 	}
 	g.node, g.role, g.leader = nil, raft.StateFollower, 0
-	g.applyQueue, g.applyQueueBytes = nil, 0
+	g.applyQueue, g.applyQueueBytes, g.backlog = nil, 0, rangeChangeBacklog{}
 	if g.timer != nil {
 		g.timer.Stop()
 		g.timerDeadline = 0
@@ -424,7 +425,7 @@ func (g *group) sendRaftMessage(message *raftpb.Message, cause *Message) {
 		}
 		g.answerGrant(cause, converted)
 		converted.Round, converted.IsUnverified = cause.Round, cause.Commit > g.log.commit
-		converted.IsStalled, converted.Latencies = g.store.isDiskStalled, g.store.latencyMeter.latencies
+		converted.IsStalled, converted.Latencies = g.isStalled(), g.store.latencyMeter.latencies
 		g.boots.stampResponse(converted)
 		g.publishFollowedLeader(message.GetTo(), converted)
 	}

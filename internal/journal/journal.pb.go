@@ -768,7 +768,7 @@ type Message struct {
 	ReplicatedIndex uint64 `protobuf:"varint,13,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
 	// In a heartbeat response: no append has verified the log up to the heartbeat's commit index.
 	IsUnverified bool `protobuf:"varint,14,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
-	// In a heartbeat response: the sender's disk is stalled.
+	// In a heartbeat response: the sender's disk is stalled, or it is late in applying a split or a merge.
 	IsStalled bool `protobuf:"varint,15,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
 	// In a vote response: the time since the sender last led or heard from a leader.
 	SilenceNanoseconds int64 `protobuf:"varint,16,opt,name=silence_nanoseconds,json=silenceNanoseconds,proto3" json:"silence_nanoseconds,omitempty"`

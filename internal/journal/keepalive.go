@@ -61,6 +61,7 @@ func (s *Store) handleKeepalive(_ rpc.Peer, request *KeepaliveRequest, reply fun
 				state := FollowerState_FOLLOWER_STATE_REFUSING
 				if g := s.groups[values[0]]; g != nil {
 					state = g.acceptKeepalive(request.FromStore, position{values[1], values[2]})
+					response.IsStalled = response.IsStalled || g.isStalled()
 				}
 				response.States = append(response.States, byte(state))
 			}

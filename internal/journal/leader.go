@@ -209,7 +209,7 @@ func (g *group) tickLeader() {
 		g.sendRound()
 	}
 	l.quiescence.sentRound = l.sentRound
-	if g.isRangeChangeSlow() && g.countHealthySuccessors() > 0 {
+	if (g.isRangeChangeSlow() || g.hasInheritedBacklog()) && g.countHealthySuccessors() > 0 {
 		g.store.lastHandover = g.store.now
 		g.resign(0, "the disk is too slow for a split or a merge") // A transfer would wait for the suspension.
 	} else if hasLostEntries {

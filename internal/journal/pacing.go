@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/failpoint"
 )
 
 // journal/decisions/quiescence.md has the measurements behind these values.
@@ -14,11 +15,13 @@ const (
 	// One that has not ended after startedTickCount ticks no longer counts, so that it cannot block the others.
 	startedTickCount = 10
 	// A store is overloaded if its messages queue for over minOverloadDelay. It then extends its timeouts by
-	// marginFactor times the excess, up to maxTimeoutMargin. That margin halves in about seven seconds.
-	minOverloadDelay = 50 * time.Millisecond
-	marginFactor     = 4
-	maxTimeoutMargin = 4 * time.Second
-	marginDecay      = 0.99
+	// marginFactor times the excess, up to maxTimeoutMargin. That margin halves in about seven seconds while the store
+	// stays overloaded, and in two ticks once it is not, because it delays a failover.
+	minOverloadDelay     = 50 * time.Millisecond
+	marginFactor         = 4
+	maxTimeoutMargin     = 4 * time.Second
+	marginDecay          = 0.99
+	recoveredMarginDecay = 0.7
 )
 
 // pacing keeps a shortage of CPU from causing elections, whose messages would sustain the shortage. It does no I/O.
@@ -30,7 +33,11 @@ type pacing struct {
 }
 
 func (p *pacing) updateMargin(queueingDelay time.Duration) {
-	p.timeoutMargin = min(maxTimeoutMargin, max(marginFactor*(queueingDelay-minOverloadDelay), time.Duration(marginDecay*float64(p.timeoutMargin))))
+	decay := marginDecay
+	if queueingDelay < minOverloadDelay && !failpoint.IsEnabled("keep-margin-after-overload") {
+		decay = recoveredMarginDecay
+	}
+	p.timeoutMargin = min(maxTimeoutMargin, max(marginFactor*(queueingDelay-minOverloadDelay), time.Duration(decay*float64(p.timeoutMargin))))
 }
 
 // tryStart reports whether a campaign or an activation may start now, and if so counts it.

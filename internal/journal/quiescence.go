@@ -75,6 +75,8 @@ func (g *group) measureUse() {
 	if q.accessCount = count; recentCount >= minAccessCount || g.grantsLeases() && recentCount+g.replica.sharedReadCount.Load() > 0 {
 		g.activateLeader(usedTickCount)
 		g.election.isUrgent = true
+	} else if recentCount > 0 && g.isSlow(g.store.latencyMeter.latencies) && !failpoint.IsEnabled("keep-slow-leader-quiescent") {
+		g.activateLeader(usedTickCount) // Only an active leader hands over.
 	}
 }
 

@@ -190,6 +190,40 @@ func TestFailoverTimes(t *testing.T) {
 	}
 }
 
+func TestFailoverAfterALinkDelayHasEnded(t *testing.T) {
+	runQuiescentCluster(t, 2, true, func(t *testing.T, c *quiescentCluster) {
+		leader := c.WaitForLeader(2)
+		leaderZone := c.listZoneNodes(leader.Name[0])
+		delayedZone := c.listZoneNodes(c.listOthers(leaderZone...)[0].Name[0])
+		for _, delay := range []time.Duration{1200 * time.Millisecond, 0} {
+			for _, from := range delayedZone {
+				for _, to := range c.listOthers(delayedZone...) {
+					c.Network.SetConditions(from.Name, to.Name, rpc.Conditions{Delay: delay})
+				}
+			}
+			time.Sleep(2500*time.Millisecond + 3*delay)
+		}
+		c.put(2, "0001", "new")
+		time.Sleep(150 * time.Millisecond)
+		c.isolate(leaderZone...)
+		time.Sleep(1200 * time.Millisecond)
+		require.NotNil(t, c.FindLeader(2))
+		require.NotContains(t, listNames(leaderZone), c.FindLeader(2).Name)
+	})
+}
+
+func TestSlowQuiescentLeaderHandsOverOnceItIsRead(t *testing.T) {
+	runQuiescentCluster(t, 2, true, func(t *testing.T, c *quiescentCluster) {
+		slow := c.WaitForLeader(2)
+		c.delayNode(slow, 50*time.Millisecond)
+		time.Sleep(5 * time.Second)
+		require.Equal(t, slow.Name, c.WaitForLeader(2).Name, "an unused shard does not move")
+		slow.Store.Replica(2).RecordKeyAccess(func(buffer []byte) []byte { return append(buffer, "0001"...) })
+		time.Sleep(2 * time.Second)
+		require.NotEqual(t, slow.Name, c.WaitForLeader(2).Name)
+	})
+}
+
 func TestDoubtOfOneFollowerDeposesNoLeader(t *testing.T) {
 	runQuiescentCluster(t, 2, true, func(t *testing.T, c *quiescentCluster) {
 		leader := c.WaitForLeader(2)

@@ -53,6 +53,41 @@ func TestLeaderWhoseDiskIsSlowDuringARangeChangeResigns(t *testing.T) {
 	})
 }
 
+// findFirstCandidate returns the node that campaigns first after the leader of shard 1 has failed.
+func (c *testCluster) findFirstCandidate() *node {
+	voters, leader := c.getLeaderReplica(1).Shard().Voters, c.WaitForLeader(1)
+	first := voters[5] // Its rank in shard 1 is 0.
+	if first == leader.StoreID {
+		first = voters[6]
+	}
+	return c.Nodes[topology.GetStoreNode(first)-1]
+}
+
+// The leader fails before or after the follower counts as late.
+func TestSlowFollowerDoesNotLeadWhileItAppliesARangeChange(t *testing.T) {
+	t.Parallel()
+	for _, killDelay := range []time.Duration{0, 600 * time.Millisecond} {
+		runRangeChanges(t, func(t *testing.T, c *testCluster, startChange func(), _ topology.ShardID, _ string) {
+			leader, slow, generation := c.WaitForLeader(1), c.findFirstCandidate(), c.getLeaderReplica(1).Shard().Generation
+			slow.Disk.SetDelay(300 * time.Millisecond)
+			startChange()
+			c.WaitUntil("the leader has applied the change", func() bool {
+				replica := leader.Store.Replica(1)
+				return replica != nil && replica.Shard().Generation > generation
+			})
+			time.Sleep(killDelay)
+			if killDelay > 0 {
+				require.ErrorContains(t, c.getLeaderReplica(1).TransferLeadership(t.Context(), slow.StoreID), "no healthy voter")
+			}
+			c.Kill(leader)
+			time.Sleep(2 * time.Second)
+			require.NotNil(t, c.FindLeader(1))
+			require.NotEqual(t, slow.Name, c.FindLeader(1).Name)
+			c.put(1, "a", "value")
+		})
+	}
+}
+
 func TestLeaderStaysIfAllDisksAreSlowDuringARangeChange(t *testing.T) {
 	t.Parallel()
 	runRangeChanges(t, func(t *testing.T, c *testCluster, startChange func(), owner topology.ShardID, key string) {

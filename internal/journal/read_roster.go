@@ -99,7 +99,7 @@ func (g *group) grantReadLeases() {
 	if now < l.roster.demandEnd && g.isEstablished() && l.suspension == nil {
 		for _, status := range g.listFollowers() {
 			f := l.getFollower(status.Store)
-			isSlow := status.IsSlow || f.isStalled || f.slowLinkTicks >= slowTickCount
+			isSlow := status.IsSlow || f.slowLinkTicks >= slowTickCount
 			if !status.IsCaughtUp || isSlow || !slices.Contains(g.state.Shard.Voters, status.Store) {
 				if now < f.leaseEnd {
 					f.excludedUntil = now.Add(exclusionPeriod)

@@ -39,7 +39,7 @@ type FollowerStatus struct {
 	// IsCaughtUp is true if the replica is live and holds the entries committed a moment ago.
 	IsCaughtUp bool
 	// IsSlow is true if the replica's store is much slower than those of the other followers, or cannot
-	// reach a zone that they reach.
+	// reach a zone that they reach, or if the replica is stalled.
 	IsSlow     bool
 	MatchIndex uint64
 }
@@ -83,7 +83,7 @@ func (g *group) listFollowers() []FollowerStatus {
 		progress, f := progresses[store], g.leadership.getFollower(store)
 		followers = append(followers, FollowerStatus{
 			Store: store, IsLearner: progress.IsLearner, IsLive: g.isLive(f), MatchIndex: progress.Match,
-			IsSlow: g.isSlow(f.latencies) || g.isPartitioned(f.latencies, maxSuccessorSilence),
+			IsSlow: f.isStalled || g.isSlow(f.latencies) || g.isPartitioned(f.latencies, maxSuccessorSilence),
 			IsCaughtUp: g.isLive(f) && !f.hasLostEntries &&
 				progress.Match >= max(g.leadership.earlierCommit, g.leadership.firstIndex),
 		})

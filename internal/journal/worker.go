@@ -143,6 +143,7 @@ func (g *group) enqueueApply(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		g.applyQueueBytes += len(entry.Data)
 		changesShard = changesShard || !holdsCommands(entry)
+		g.trackBacklog(entry)
 	}
 	if changesShard {
 		// Stores the commit index. A restart must not return to a membership that has lost its majority.

@@ -1,0 +1,12 @@
+# A link delay that had ended made the next failover take 4.7 s
+
+**Found by** a tester (a model), in 4 of 4 runs. One zone's messages were delayed by 1.2 s for 6 s. A second after that had ended, another zone was paused, and requests through the third got 503.
+
+**Cause.** A store whose round trips rise extends its election timeout by up to 4 s, so that a shortage of CPU causes no elections. The extension halved only every 7 s, whatever the round trips did.
+The voters of the healed zone refused pre-votes for that long.
+
+**Fix.** The slow decay applies only while the round trips are still raised, where it bridges the dips of an overload. Once they are normal, the extension halves in two ticks.
+
+**Rejected.** A cap of 2 s would weaken the protection during an overload, and still miss the promised 0.8 s. Telling a shortage of CPU from a slow link by the process's own scheduling delays would keep the bug on any busy machine.
+
+**Test.** `TestFailoverAfterALinkDelayHasEnded`, which fails with the failpoint `keep-margin-after-overload`. `TestOverloadedStoresKeepTheirLeaders` is unchanged.

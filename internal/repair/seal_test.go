@@ -44,7 +44,9 @@ func TestTornWriteAfterADamagedLiveFrameIsCutOff(t *testing.T) {
 		require.Len(t, content, int(f.GetRow(id).Length))
 
 		f.restart(f.GetOwner(disks[1]), f.gateway)
-		f.WaitUntil(time.Minute, func() bool { return f.countReplicasWithPrefix(id, content) == 5 && f.getSummary().UnrecoverableCount == 0 })
+		f.WaitUntil(time.Minute, func() bool {
+			return f.countReplicasWithPrefix(id, content) == 5 && f.getSummary().UnrecoverableCount == 0
+		})
 	})
 }
 

@@ -209,7 +209,9 @@ func TestFirstWriteOutlastsAFailoverAfterManySessions(t *testing.T) {
 
 		var writes sync.WaitGroup
 		writes.Go(func() { assert.NoError(t, added.PutObject(f.ctx, f.bucket, "new", makeObject("content"), nil)) })
-		writes.Go(func() { assert.NoError(t, f.client.PutObject(f.ctx, f.bucket, "key", makeObject("new"), makeIfMatch("old"))) })
+		writes.Go(func() {
+			assert.NoError(t, f.client.PutObject(f.ctx, f.bucket, "key", makeObject("new"), makeIfMatch("old")))
+		})
 		writes.Wait()
 	})
 }

@@ -52,8 +52,3 @@ func (l *Lease) GetLastRenewal() clock.Instant { return l.last.Load().requested 
 
 // IsValid reports whether the node may accept the keys in its view.
 func (l *Lease) IsValid() bool { return l.last.Load().isWithin(LeaseDuration, l.clock.Now()) }
-
-// HasEveryAddition reports whether the view has every new key, or other change that outlasts UnknownKeyLeaseDuration, that has succeeded.
-func (l *Lease) HasEveryAddition() bool {
-	return l.last.Load().isWithin(UnknownKeyLeaseDuration, l.clock.Now())
-}

@@ -37,8 +37,6 @@ func (a encryptionAnnouncer) AnnounceDefaultEncryption(ctx context.Context) erro
 	return a.services.controlClient.AnnounceDefaultEncryption(ctx)
 }
 
-func (a encryptionAnnouncer) IsMapCurrent() bool { return a.services.keyLease.HasEveryAddition() }
-
 // s3Access implements s3.Access for a node whose S3 server starts before it has joined.
 type s3Access struct{ node *Node }
 

@@ -16,7 +16,6 @@ import (
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/journal"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/object"
 )
 
@@ -160,13 +159,9 @@ func TestReturningNodeWritesNoPlaintextUnderAMissedDefault(t *testing.T) {
 	})
 }
 
-func TestKnownIssueStoppedClockLeavesPlaintextUnderAMissedDefault(t *testing.T) {
+func TestNodeWithAStoppedClockWritesNoPlaintextUnderAMissedDefault(t *testing.T) {
 	runWithMasterKey(t, func(t *testing.T, cluster *testCluster, _ string) {
-		var violation error
-		if fileCount := cluster.putUnderAMissedDefault(true); fileCount > 0 {
-			violation = fmt.Errorf("%d files have the plaintext", fileCount)
-		}
-		knownissue.AllowFailure(t, violation) // A heartbeat can come first.
+		require.Zero(t, cluster.putUnderAMissedDefault(true), "files with plaintext")
 	})
 }
 

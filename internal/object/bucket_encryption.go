@@ -10,9 +10,9 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
-// A shard refuses plaintext under an outdated configuration, but only after its bytes are on the disks. So each
-// change of a default is also announced in the cluster map, and a gateway then confirms a cached bucket once
-// before it stores bytes in it.
+// A shard refuses plaintext under an outdated configuration, but only after its bytes are on the disks. So with a master
+// key, a gateway confirms its cached bucket before it stores any plaintext. Each change of a default is also announced in the
+// cluster map, so that a gateway stops encrypting, and because release 0.4 confirms a bucket only then.
 
 // maxConfirmedBuckets bounds Service.confirmedBuckets. An evicted bucket costs one read.
 const maxConfirmedBuckets = 16 << 10
@@ -21,8 +21,6 @@ const maxConfirmedBuckets = 16 << 10
 type EncryptionAnnouncer interface {
 	// AnnounceDefaultEncryption raises the count.
 	AnnounceDefaultEncryption(ctx context.Context) error
-	// IsMapCurrent reports whether the node's map has every announcement that has succeeded.
-	IsMapCurrent() bool
 }
 
 // newConfirmationCache maps a configuration to the count of announcements that preceded a proof that it was current.
@@ -66,14 +64,14 @@ func (s *Service) prepareWrite(ctx context.Context, target *destination) (bucket
 	if bucket, err = s.metadata.ResolveBucket(ctx, target.bucket); err != nil {
 		return nil, key, err
 	}
-	// The lease is read first: a renewal may follow the map that is read next.
-	isMapCurrent := s.masterKeys == nil && s.metadata.GetClusterMap().MasterKeyId == 0 || s.announcer.IsMapCurrent()
-	count := s.metadata.GetClusterMap().DefaultEncryptionCount
-	if isMapCurrent && s.isConfirmed(bucket, count) || failpoint.IsEnabled("store-plaintext-in-cached-bucket") {
-		// A refusal must not rest on a bucket that has been replaced.
-		if key, err = s.selectWriteKey(bucket, target); err == nil {
-			return bucket, key, nil
-		}
+	clusterMap := s.metadata.GetClusterMap()
+	count := clusterMap.DefaultEncryptionCount
+	mayHaveDefault := s.masterKeys != nil || clusterMap.MasterKeyId != 0
+	key, err = s.selectWriteKey(bucket, target)
+	trustsCache := !mayHaveDefault || key.secret != nil && s.isConfirmed(bucket, count) || failpoint.IsEnabled("store-plaintext-in-cached-bucket")
+	// A refusal must not rest on a bucket that has been replaced.
+	if err == nil && trustsCache {
+		return bucket, key, nil
 	}
 	if _, err = s.metadata.ReadObject(ctx, target.bucket, target.key); err != nil && !errors.Is(err, metadata.ErrNoSuchKey) {
 		return nil, key, err
@@ -81,8 +79,10 @@ func (s *Service) prepareWrite(ctx context.Context, target *destination) (bucket
 	if bucket, err = s.metadata.ResolveBucket(ctx, target.bucket); err != nil {
 		return nil, key, err
 	}
-	s.confirmedBuckets.Set(policyKey{bucket.Id, bucket.Generation}, count)
 	key, err = s.selectWriteKey(bucket, target)
+	if key.secret != nil {
+		s.confirmedBuckets.Set(policyKey{bucket.Id, bucket.Generation}, count)
+	}
 	return bucket, key, err
 }
 

@@ -29,7 +29,6 @@ var (
 type silentAnnouncer struct{}
 
 func (silentAnnouncer) AnnounceDefaultEncryption(context.Context) error { return nil }
-func (silentAnnouncer) IsMapCurrent() bool                              { return true }
 
 func runWithMasterKey(t *testing.T, test func(*fixture)) {
 	t.Parallel()

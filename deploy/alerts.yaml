@@ -23,7 +23,8 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Some bytes are missing or damaged in every copy."}
       - alert: TytoShardWithoutLeader
-        expr: sum(tyto_node_led_shards) < min(tyto_node_known_shards)
+        # Every node relays the controller's count. The minimum leaves out a node that is cut off from it.
+        expr: min(tyto_node_leaderless_shards) > 0
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "A shard has no leader, so its keys return 503."}
@@ -56,10 +57,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Disk {{ $labels.path }} of {{ $labels.instance }} has used over 85% of its bytes or inodes."}
       - alert: TytoUnderReplicated
-        expr: sum(tyto_repair_under_replicated_bytes) > 0
+        # The range bridges a change of the leader that reports the bytes.
+        expr: max(max_over_time(tyto_repair_under_replicated_bytes[2m])) > 0
         for: 1h
         labels: {severity: warning}
-        annotations: {summary: "{{ $value | humanize1024 }}B have had too few copies for an hour."}
+        annotations: {summary: "At least {{ $value | humanize1024 }}B have had too few copies for an hour."}
       - alert: TytoReplicasDamaged
         expr: increase(tyto_repair_damaged_replicas_total[1h]) > 0
         labels: {severity: warning}

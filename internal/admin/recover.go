@@ -210,7 +210,7 @@ func addAbsentVoters(ctx context.Context, backend Backend, cause error) error {
 }
 
 func (s *Status) reportAbsentVoters(ctx context.Context, recoverer Recoverer) {
-	if !slices.ContainsFunc(s.Shards, func(shard ShardStatus) bool { return shard.Leader == "" }) {
+	if !s.hasLeaderlessShard() {
 		return
 	}
 	if description := describeAbsentVoters(ctx, recoverer); description != "" {

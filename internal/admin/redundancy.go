@@ -5,9 +5,11 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/repair"
@@ -17,6 +19,8 @@ import (
 // Redundancy is the state of the stored bytes. Sizes count each byte once, and leave out the extents
 // that are being written, which close within 30 seconds.
 type Redundancy struct {
+	// IsPartial is true if a shard of the extent table has not reported. All sizes and counts are then lower bounds.
+	IsPartial bool `json:"is_partial,omitempty"`
 	// BytesByCopyCount is indexed by the number of intact, reachable copies, from 0 to 5 or more.
 	BytesByCopyCount     []uint64 `json:"bytes_by_copy_count"`
 	UnrecoverableExtents uint64   `json:"unrecoverable_extents"`
@@ -43,11 +47,14 @@ func GetStatus(ctx context.Context, backend Backend) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	status := BuildStatus(reports)
 	recoverer, err := backend.GetRecoverer()
 	if err != nil {
 		return nil, err
 	}
+	reports, observed := waitForTransitions(ctx, reports,
+		func() (*control.ReportsResponse, error) { return getReports(ctx, backend) },
+		func() map[topology.NodeID]bool { return findInactiveNodes(ctx, recoverer, reports) })
+	status := buildStatus(reports, observed)
 	inspector, err := backend.GetInspector()
 	if err != nil {
 		return nil, err
@@ -60,6 +67,9 @@ func GetStatus(ctx context.Context, backend Backend) (*Status, error) {
 	status.reportAbsentVoters(ctx, recoverer)
 	status.reportForkedShards(ctx, recoverer, reports.Map)
 	summary, err := getSummary(ctx, backend, reports)
+	if !status.hasLeaderlessShard() {
+		summary, err = waitForCurrentSummary(ctx, backend, reports.Map.Version, summary, err)
+	}
 	if err != nil {
 		for line := range strings.SplitSeq(err.Error(), "\n") {
 			status.addProblem(causePendingChecks, "%s", line)
@@ -68,6 +78,7 @@ func GetStatus(ctx context.Context, backend Backend) (*Status, error) {
 		status.addProblem(causePendingChecks, "the extents have not been compared with the latest map yet")
 	}
 	status.addRedundancy(summary)
+	status.Redundancy.IsPartial = err != nil
 	// An incomplete summary does not show that a loss has ended.
 	if scope := getLossScope(reports, summary, masterKeys); err == nil || !scope.IsEmpty() {
 		if sample := inspector.LossSampler.GetSample(ctx, scope); sample != nil {
@@ -81,6 +92,20 @@ func GetStatus(ctx context.Context, backend Backend) (*Status, error) {
 	status.protectAbsentDisks(summary.UnsealedCount > 0)
 	status.Healthy = len(status.Problems) == 0
 	return status, nil
+}
+
+// waitForCurrentSummary repeats getSummary, whose first result is summary and err, until that is complete and no older than
+// mapVersion, or transitionTimeout has passed. A leader may have just moved, or may be about to receive that map.
+func waitForCurrentSummary(ctx context.Context, backend Backend, mapVersion uint64, summary *repair.Summary, err error) (*repair.Summary, error) {
+	deadline := time.Now().Add(transitionTimeout)
+	for (err != nil || summary.MapVersion < mapVersion) && time.Now().Before(deadline) && clock.Sleep(ctx, transitionPollInterval) {
+		reports, reportsErr := getReports(ctx, backend)
+		if reportsErr != nil {
+			break
+		}
+		summary, err = getSummary(ctx, backend, reports)
+	}
+	return summary, err
 }
 
 // getSummary returns what it could collect even with an error.

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -87,6 +86,10 @@ type ShardStatus struct {
 
 // BuildStatus summarizes the controller's reports, which do not cover the extents.
 func BuildStatus(reports *control.ReportsResponse) *Status {
+	return buildStatus(reports, observeDirectory(reports, nil))
+}
+
+func buildStatus(reports *control.ReportsResponse, observed *directoryObservation) *Status {
 	snapshot := topology.NewSnapshot(reports.Map)
 	status := &Status{ClusterID: snapshot.ClusterId, MapVersion: snapshot.Version, Problems: []string{}, Findings: findingList{}}
 	if status.DeletionHold = buildDeletionHold(snapshot); snapshot.ClusterIncarnation != nil {
@@ -98,22 +101,16 @@ func BuildStatus(reports *control.ReportsResponse) *Status {
 	for _, node := range snapshot.Nodes {
 		status.addNode(node, reports.Heartbeats[node.Id])
 	}
-	ledShards := control.FindLedShards(reports.Heartbeats)
-	for _, shard := range snapshot.Shards {
-		led := ledShards[shard.Id]
-		// A leader that a rollback has left with an earlier range does not serve the listed one.
-		if reported := led.Report.GetShard(); reported.GetGeneration() <= shard.Generation && !bytes.Equal(reported.GetEndKey(), shard.EndKey) {
-			led = control.LedShard{}
-		}
-		status.addShard(snapshot, shard, led, reports)
-		status.addRolledBackVoters(snapshot, shard, led.Report.GetShard())
+	for index, shard := range observed.shards {
+		status.addShard(snapshot.Shards[index], shard)
+		status.addRolledBackVoters(shard.snapshot, shard.listed, shard.led.Report.GetShard())
 	}
 	status.addShardProblems()
 	status.addUnreachableNodes(reports)
 	status.addDisks()
 	status.addSharedDevices()
 	status.addClockSkew(reports)
-	if !coversAllKeys(snapshot.Shards) {
+	if len(observed.gaps) > 0 {
 		status.addProblem(causeNoLeader, "some keys belong to a new shard that has not had a leader yet")
 	}
 	status.Healthy = len(status.Problems) == 0
@@ -144,18 +141,6 @@ func (s *Status) addUnreachableNodes(reports *control.ReportsResponse) {
 			s.addProblem(causeRefusingNodes, "node %s is up, but %s cannot connect to %s: check its --advertise, the network and its journal disk", node.Name, strings.Join(names, ", "), node.Address)
 		}
 	}
-}
-
-// coversAllKeys reports whether the sorted directory has no gap. A shard is listed only once it has a leader.
-func coversAllKeys(shards []*topology.Shard) bool {
-	var end []byte
-	for _, shard := range shards {
-		if !bytes.Equal(shard.StartKey, end) {
-			return false
-		}
-		end = shard.EndKey
-	}
-	return len(end) == 0
 }
 
 // addShardProblems names the nodes that are down first, since they are the usual cause.
@@ -205,6 +190,10 @@ func (s *Status) addShardProblems() {
 	}
 }
 
+func (s *Status) hasLeaderlessShard() bool {
+	return slices.ContainsFunc(s.Shards, func(shard ShardStatus) bool { return shard.Leader == "" })
+}
+
 // hasVotersInOneZone reports whether the nodes named in voters are all in one zone.
 func (s *Status) hasVotersInOneZone(voters []string) bool {
 	if len(voters) > topology.VotersPerZone {
@@ -229,7 +218,7 @@ func (s *Status) confirmVoters(ctx context.Context, recoverer Recoverer, cluster
 	hasAnswered := make(map[topology.NodeID]bool)
 	for index, response := range journal.SurveyNodes(ctx, recoverer.Transport, recoverer.View, nodes) {
 		hasAnswered[nodes[index].Id] = response != nil
-		if response.GetStore() != nodes[index].StoreId || response.IsPassive {
+		if !isActiveStore(nodes[index], response) {
 			names = append(names, nodes[index].Name)
 		}
 		if failure := response.GetMarkerFailure(); failure != "" {
@@ -288,17 +277,15 @@ func (s *Status) addNode(node *topology.Node, heartbeat *control.HeartbeatReques
 	s.Nodes = append(s.Nodes, nodeStatus)
 }
 
-func (s *Status) addShard(snapshot *topology.Snapshot, shard *topology.Shard, led control.LedShard, reports *control.ReportsResponse) {
+func (s *Status) addShard(shard *topology.Shard, observed shardObservation) {
+	snapshot, led := observed.snapshot, observed.led
 	shardStatus := ShardStatus{
 		ID: shard.Id, StartKey: fmt.Sprintf("%x", shard.StartKey), EndKey: fmt.Sprintf("%x", shard.EndKey),
 		Leader: snapshot.FindNode(led.Leader).GetName(), Term: led.Report.GetTerm(), SizeBytes: led.Report.GetSizeBytes(),
+		LiveVoters: observed.liveVoterCount,
 	}
-	for _, voter := range shard.Voters {
-		node := snapshot.FindNode(topology.GetStoreNode(voter))
-		shardStatus.Voters = append(shardStatus.Voters, node.GetName())
-		if slices.Contains(led.Report.GetLiveVoters(), voter) && node.GetStoreId() == voter && reports.Heartbeats[node.Id] != nil {
-			shardStatus.LiveVoters++
-		}
+	for _, voter := range observed.listed.Voters {
+		shardStatus.Voters = append(shardStatus.Voters, snapshot.FindNode(topology.GetStoreNode(voter)).GetName())
 	}
 	slices.Sort(shardStatus.Voters)
 	s.Shards = append(s.Shards, shardStatus)

@@ -114,6 +114,9 @@ func printFindings(output io.Writer, status *admin.Status) {
 }
 
 func printRedundancy(table io.Writer, redundancy admin.Redundancy) {
+	if redundancy.IsPartial {
+		fmt.Fprintln(table, "\nThe sizes below are incomplete, because some extents have not been scanned.")
+	}
 	fmt.Fprintln(table, "\nCOPIES\tDATA")
 	for count, byteCount := range slices.Backward(redundancy.BytesByCopyCount) {
 		if byteCount > 0 || count == len(redundancy.BytesByCopyCount)-1 {

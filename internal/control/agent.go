@@ -45,13 +45,16 @@ type Agent struct {
 	// unreachableNodes is HeartbeatRequest.UnreachableNodes.
 	unreachableNodes map[topology.NodeID]bool
 	actions          sync.WaitGroup
+	// leaderlessCount is HeartbeatResponse.LeaderlessShardCount, as of leaderlessCountTime.
+	leaderlessCount     uint32
+	leaderlessCountTime clock.Instant
 }
 
 // NewAgent returns an agent that does nothing until Run is called.
 func NewAgent(config Config, client *Client, describeNode func() *HeartbeatRequest) *Agent {
 	return &Agent{
 		config: config, client: client, describeNode: describeNode, busyShards: map[topology.ShardID]bool{},
-		unreachableNodes: map[topology.NodeID]bool{},
+		unreachableNodes: map[topology.NodeID]bool{}, leaderlessCountTime: config.Clock.Now(),
 	}
 }
 
@@ -135,6 +138,7 @@ func (a *Agent) Run(ctx context.Context) error {
 				acknowledgedReports = shardReports{}
 			}
 			a.clusterLoad.Store(response.ClusterLoad)
+			a.recordLeaderlessCount(response.LeaderlessShardCount)
 			a.heartbeatCount.Add(1)
 			for _, action := range response.Actions {
 				a.startAction(ctx, action)

@@ -787,6 +787,8 @@ type HeartbeatResponse struct {
 	NeedsAllReports bool `protobuf:"varint,12,opt,name=needs_all_reports,json=needsAllReports,proto3" json:"needs_all_reports,omitempty"`
 	// liveness.leaders has only the changes since the request's liveness_version, with node 0 for no leader.
 	IsLivenessDelta bool `protobuf:"varint,13,opt,name=is_liveness_delta,json=isLivenessDelta,proto3" json:"is_liveness_delta,omitempty"`
+	// The number of shards that have had no leader for some seconds.
+	LeaderlessShardCount uint32 `protobuf:"varint,80,opt,name=leaderless_shard_count,json=leaderlessShardCount,proto3" json:"leaderless_shard_count,omitempty"`
 	// Set instead of a large map.
 	MapOffer      *MapOffer `protobuf:"bytes,30,opt,name=map_offer,json=mapOffer,proto3" json:"map_offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -919,6 +921,13 @@ func (x *HeartbeatResponse) GetIsLivenessDelta() bool {
 		return x.IsLivenessDelta
 	}
 	return false
+}
+
+func (x *HeartbeatResponse) GetLeaderlessShardCount() uint32 {
+	if x != nil {
+		return x.LeaderlessShardCount
+	}
+	return 0
 }
 
 func (x *HeartbeatResponse) GetMapOffer() *MapOffer {
@@ -2310,7 +2319,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\aOutcome\x12%\n" +
 	"\x0enot_controller\x18\x01 \x01(\bR\rnotController\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12:\n" +
-	"\x19is_revocation_unconfirmed\x18\x03 \x01(\bR\x17isRevocationUnconfirmed\"\xdf\x05\n" +
+	"\x19is_revocation_unconfirmed\x18\x03 \x01(\bR\x17isRevocationUnconfirmed\"\x95\x06\n" +
 	"\x11HeartbeatResponse\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x15.tyto.control.OutcomeR\aoutcome\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.tyto.topology.MapR\x03map\x124\n" +
@@ -2327,7 +2336,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\n" +
 	"reports_id\x18\v \x01(\x06R\treportsId\x12*\n" +
 	"\x11needs_all_reports\x18\f \x01(\bR\x0fneedsAllReports\x12*\n" +
-	"\x11is_liveness_delta\x18\r \x01(\bR\x0fisLivenessDelta\x123\n" +
+	"\x11is_liveness_delta\x18\r \x01(\bR\x0fisLivenessDelta\x124\n" +
+	"\x16leaderless_shard_count\x18P \x01(\rR\x14leaderlessShardCount\x123\n" +
 	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\"\\\n" +
 	"\bMapOffer\x126\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x1a.tyto.topology.MapManifestR\bmanifest\x12\x18\n" +

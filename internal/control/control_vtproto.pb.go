@@ -266,6 +266,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.ReportsId = m.ReportsId
 	r.NeedsAllReports = m.NeedsAllReports
 	r.IsLivenessDelta = m.IsLivenessDelta
+	r.LeaderlessShardCount = m.LeaderlessShardCount
 	r.MapOffer = m.MapOffer.CloneVT()
 	if rhs := m.Map; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topology.Map }); ok {
@@ -1282,6 +1283,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 		return false
 	}
 	if this.ConfirmedUnixMilliseconds != that.ConfirmedUnixMilliseconds {
+		return false
+	}
+	if this.LeaderlessShardCount != that.LeaderlessShardCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2849,6 +2853,13 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeaderlessShardCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderlessShardCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.ConfirmedUnixMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedUnixMilliseconds))
@@ -4727,6 +4738,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.ConfirmedUnixMilliseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedUnixMilliseconds))
+	}
+	if m.LeaderlessShardCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderlessShardCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7878,6 +7892,25 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConfirmedUnixMilliseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderlessShardCount", wireType)
+			}
+			m.LeaderlessShardCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderlessShardCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13547,6 +13580,25 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConfirmedUnixMilliseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderlessShardCount", wireType)
+			}
+			m.LeaderlessShardCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderlessShardCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -311,6 +311,7 @@ func (c *Controller) handleHeartbeat(ctx context.Context, request *HeartbeatRequ
 			response.MajorityUnixMilliseconds, response.ConfirmedUnixMilliseconds = wall.UnixMilli(), observed.majorityTime.confirmed
 		}
 		response.Actions, response.ClusterLoad = observed.actions[node.Id], uint64(observed.loads.clusterLoad)
+		response.LeaderlessShardCount = observed.leaderless.count
 		delete(observed.actions, node.Id)
 		return true, nil
 	})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -19,6 +20,21 @@ func findOverlap(directory []*topology.Shard, shard *topology.Shard) (start, end
 		end++
 	}
 	return start, end
+}
+
+// ListDirectoryGaps returns the ranges that no shard of directory covers. A shard is listed only once it has a leader.
+func ListDirectoryGaps(directory []*topology.Shard) (gaps []keys.Span) {
+	var end []byte
+	for _, shard := range directory {
+		if !bytes.Equal(shard.StartKey, end) {
+			gaps = append(gaps, keys.Span{Start: end, End: shard.StartKey})
+		}
+		end = shard.EndKey
+	}
+	if len(end) > 0 {
+		gaps = append(gaps, keys.Span{Start: end})
+	}
+	return gaps
 }
 
 // isNewerThanDirectory reports whether shard supersedes every entry of directory that it overlaps.

@@ -50,6 +50,7 @@ type observations struct {
 	recentMaps recentMaps
 	ledShards  ledShardCache
 	liveness   livenessLog
+	leaderless leaderlessRanges
 
 	// majorityTime is nil unless a majority of the storage nodes has reported.
 	majorityTime *wallReading
@@ -147,6 +148,7 @@ func (o *observations) refreshLiveness(snapshot *topology.Snapshot, now clock.In
 	}
 	haveReportsChanged := o.ledShards.refresh(o.getHeartbeats(now), snapshot)
 	o.liveness.update(downMilliseconds, o.ledShards.leaders, haveReportsChanged)
+	o.leaderless.update(snapshot.Shards, o.ledShards.leaders, now)
 }
 
 func (o *observations) planActions(snapshot *topology.Snapshot, now clock.Instant, config *Config) {

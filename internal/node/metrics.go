@@ -22,6 +22,8 @@ var (
 	wallTimeMetric      = prometheus.NewDesc("tyto_node_wall_time_seconds", "Unix time of this node's wall clock.", nil, nil)
 	heartbeatsMetric    = prometheus.NewDesc("tyto_node_heartbeats_total", "Heartbeats that the controller has accepted.", nil, nil)
 
+	leaderlessShardsMetric = prometheus.NewDesc("tyto_node_leaderless_shards",
+		"Shards that have had no leader for 5 s, by the controller. At least 1 if no controller has answered this node for as long.", nil, nil)
 	closedDivergedMetric = prometheus.NewDesc("tyto_node_closed_diverged_replicas",
 		"Diverged replicas in this node's journal stores that are not open.", nil, nil)
 	heldNodesMetric = prometheus.NewDesc("tyto_node_deletion_hold_nodes",
@@ -83,6 +85,7 @@ func (c healthCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	sendGauge(metrics, knownShardsMetric, float64(len(c.view.Snapshot().Shards)))
 	sendGauge(metrics, ledShardsMetric, float64(len(reports)))
+	sendGauge(metrics, leaderlessShardsMetric, float64(c.agent.CountLeaderlessShards()))
 	sendGauge(metrics, liveVotersMetric, float64(liveVoters))
 	sendGauge(metrics, heldNodesMetric, float64(len(c.view.Snapshot().DeletionHold.GetUnresolvedNodes())))
 	supersededValue := 0.0

@@ -61,6 +61,8 @@ type coordinator struct {
 	// transfers counts the running copies that each node takes part in.
 	transfers map[topology.NodeID]int
 	summaries map[topology.ShardID]*Summary
+	// scannedSnapshot is the map of summaries. It is nil before the first of them.
+	scannedSnapshot *topology.Snapshot
 	// unrecoverable is that of the last scan.
 	unrecoverable map[topology.ShardID][]uint64
 	// rowsAwaitingReferences has the rows of the last scan that need a reference scan.
@@ -144,6 +146,9 @@ func (c *coordinator) installScan(result *scan) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.queue, c.moves, c.summaries = result.candidates, result.moves, result.summaries
+	if result.plan != nil {
+		c.scannedSnapshot = result.plan.snapshot
+	}
 	c.rowsAwaitingReferences, c.unrecoverable = result.rowsAwaitingReferences, result.unrecoverable
 	maps.DeleteFunc(c.failures, func(id extent.ID, _ failure) bool { return !result.retried[id] })
 	for _, task := range c.running {
@@ -253,8 +258,15 @@ func (c *coordinator) serveSummary(ctx context.Context, _ rpc.Peer, request *Sum
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	response := (&SummaryResponse{Shards: c.GetLedSummaries()}).CloneVT()
+	c.mutex.Lock()
+	response, scanned := (&SummaryResponse{Shards: c.summaries}).CloneVT(), c.scannedSnapshot
+	c.mutex.Unlock()
+	current := c.config.View.Snapshot()
+	isScanCurrent := scanned != nil && isEquivalentForScans(scanned.Map, current.Map)
 	for _, summary := range response.Shards {
+		if isScanCurrent {
+			summary.MapVersion = current.Version
+		}
 		summary.BytesPerSecond = c.progress.getRate() / float64(len(response.Shards))
 	}
 	return response, nil

@@ -18,6 +18,25 @@ tests:
       - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
         eval_time: 3m
         exp_samples: [{labels: '{alertname="TytoDataLost", severity="critical"}', value: 1}]
+  - name: neither a shard that moves between two scrapes nor a node that is cut off is a lost leader
+    interval: 1m
+    input_series:
+      - {series: tyto_node_led_shards, values: 3x5}
+      - {series: tyto_node_known_shards, values: 4x5}
+      - {series: 'tyto_node_leaderless_shards{instance="a1"}', values: 0x5}
+      - {series: 'tyto_node_leaderless_shards{instance="b1"}', values: 1x5}
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 4m
+        exp_samples: []
+  - name: a change of the leader that reports missing copies does not restart their hour
+    interval: 1m
+    input_series:
+      - {series: tyto_repair_under_replicated_bytes, values: 1x30 0 1x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples: [{labels: '{alertname="TytoUnderReplicated"}', value: 1}]
   - name: 501 is no server error, and 503 is one
     interval: 1m
     input_series:
@@ -64,8 +83,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="tyto"}', values: 0x70}
-      - {series: tyto_node_led_shards, values: 3x70}
-      - {series: tyto_node_known_shards, values: 4x70}
+      - {series: tyto_node_leaderless_shards, values: 1x70}
       - {series: tyto_node_min_live_voters, values: 6x70}
       - {series: tyto_journal_diverged_replicas, values: 1x70}
       - {series: tyto_node_superseded, values: 1x70}

@@ -40,6 +40,7 @@ function describeBackgroundWork(redundancy) {
 
 function createRedundancySummary({ redundancy, shards }) {
   if (shards.some((shard) => !shard.leader)) return [createLine("muted", "Unknown while a shard has no leader.")];
+  if (redundancy.is_partial) return [createLine("muted", "Unknown until all extents have been scanned.")];
   const sizes = redundancy.bytes_by_copy_count ?? [];
   const total = sizes.reduce((sum, size) => sum + size, 0);
   if (total === 0) return [createLine("muted", "New data appears here within 30 s.")];

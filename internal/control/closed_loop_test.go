@@ -206,6 +206,22 @@ func TestBackgroundScansCauseNoCycle(t *testing.T) {
 	})
 }
 
+func TestPausesOfASkewedLoadMoveNothing(t *testing.T) {
+	runClosedLoop(t, func(t *testing.T, loop *closedLoop) {
+		loop.loadShards(len(loop.clusterMap.Shards)-int(firstObjectShard)+1, 2000)
+		loop.loadShards(len(loop.clusterMap.Nodes)/4, 12_000)
+		loads, moveCounts := loop.loads, []int{loop.runPlans(plansPerMinute)}
+		for range 3 {
+			loop.loads = nil
+			moveCount := loop.runPlans(medianSampleCount)
+			loop.loads = loads
+			moveCounts = append(moveCounts, moveCount+loop.runPlans(medianSampleCount))
+		}
+		t.Log("moves at first, and around each pause:", moveCounts)
+		require.Less(t, moveCounts[3], 5)
+	})
+}
+
 func TestChangesOfTheControllerMoveLittle(t *testing.T) {
 	runClosedLoop(t, func(t *testing.T, loop *closedLoop) {
 		loop.loadShards(len(loop.clusterMap.Nodes)/3, 2000)

@@ -69,11 +69,13 @@ type shardLoad struct {
 	// age counts the plans since the load changed. wasHot is true if the range has ever been hot.
 	age    int
 	wasHot bool
+	// lastLoad is LedShard.lastLoad.
+	lastLoad float64
 }
 
 func (e *loadEstimates) isUnderLoad() bool { return e.currentLoad >= minHotLoad }
 
-// updateLoads takes one sample of each of shards, and sets its load, isHot and isSettled. A shard that directory lists
+// updateLoads takes one sample of each of shards, and sets its loads, isHot and isSettled. A shard that directory lists
 // keeps its estimate through an election. A new range starts with its first sample, so the parts of a split move at once.
 func (e *loadEstimates) updateLoads(shards []LedShard, directory []*topology.Shard, hotLoad float64) {
 	previous := e.shards
@@ -103,10 +105,11 @@ func (e *loadEstimates) updateLoads(shards []LedShard, directory []*topology.Sha
 		// The estimates fall one by one after a load has ended, which must move nothing.
 		isHot := estimate.value >= hotLoad && sample >= estimate.value/2
 		estimate.age++
+		estimate.lastLoad = cmp.Or(estimate.value, estimate.lastLoad)
 		estimate.wasHot = estimate.wasHot || isHot
 		e.shards[descriptor.Id] = estimate
 		e.currentLoad += sample
-		shards[index].load, shards[index].isHot = estimate.value, isHot
+		shards[index].load, shards[index].lastLoad, shards[index].isHot = estimate.value, estimate.lastLoad, isHot
 		shards[index].isSettled = estimate.wasHot && (!isHot || estimate.age > settlePlanCount)
 	}
 	e.clusterLoad = max(e.currentLoad, e.clusterLoad*clusterLoadDecay)

@@ -32,6 +32,8 @@ type LedShard struct {
 	Leader topology.NodeID
 	// load is the filtered ShardReport.Load.
 	load float64
+	// lastLoad is the last value of load other than 0.
+	lastLoad float64
 	// isHot is true if that load is worth a move.
 	isHot bool
 	// isSettled is true if the shard has been placed for its load, which has since been constant or has ended.
@@ -108,8 +110,9 @@ func (p *planner) sumWeights() {
 	}
 	for _, listed := range p.snapshot.Shards {
 		if !reportedShards[listed.Id] { // An election must not make the voters appear uneven.
+			estimate := p.unreportedLoads[listed.Id]
 			for _, voter := range listed.Voters {
-				p.voters.addShard(topology.GetStoreNode(voter), LedShard{load: p.unreportedLoads[listed.Id].value}, 1)
+				p.voters.addShard(topology.GetStoreNode(voter), LedShard{load: estimate.value, lastLoad: estimate.lastLoad}, 1)
 			}
 		}
 	}
@@ -270,7 +273,7 @@ func (p *planner) chooseTargetInZone(shard LedShard, voter topology.StoreID, zon
 		if slices.Contains(descriptor.Learners, node.StoreId) {
 			return node
 		}
-		if best == nil || p.voters.isLighter(node.Id, best.Id, shard) {
+		if best == nil || p.voters.isBetterTarget(topology.GetStoreNode(voter), node.Id, best.Id, shard) {
 			best = node
 		}
 	}

@@ -32,6 +32,8 @@ type weight struct {
 	load, count float64
 	// coldLoad is the part of load that is not of hot shards.
 	coldLoad float64
+	// lastLoad is the sum of LedShard.lastLoad.
+	lastLoad float64
 }
 
 // selectMeasure returns the part of w that a move of shard levels, and the other part.
@@ -58,6 +60,7 @@ func (r roleWeights) getWeight(node topology.NodeID, shard LedShard) float64 {
 func (r roleWeights) addShard(node topology.NodeID, shard LedShard, count float64) {
 	total := r[node]
 	total.load += count * shard.load
+	total.lastLoad += count * shard.lastLoad
 	total.count += count
 	if !shard.isHot {
 		total.coldLoad += count * shard.load
@@ -74,16 +77,21 @@ func (r roleWeights) getSourceWeight(node topology.NodeID, shard LedShard) float
 	return r[node].count
 }
 
-// isLighter reports whether left has less than right of the measure that shard levels, or as much and less of the other.
-func (r roleWeights) isLighter(left, right topology.NodeID, shard LedShard) bool {
+// isBetterTarget reports whether shard should rather move from source to left than to right. After worsensLoads, the measure
+// that shard levels decides, and then the other one.
+func (r roleWeights) isBetterTarget(source, left, right topology.NodeID, shard LedShard) bool {
+	if leftWorsens := r.worsensLoads(source, left, shard); leftWorsens != r.worsensLoads(source, right, shard) {
+		return !leftWorsens
+	}
 	leftLevelled, leftOther := r[left].selectMeasure(shard)
 	rightLevelled, rightOther := r[right].selectMeasure(shard)
 	return cmp.Or(cmp.Compare(leftLevelled, rightLevelled), cmp.Compare(leftOther, rightOther)) < 0
 }
 
-// worsensLoads reports whether moving the cold shard from source to target would make their loads less even.
+// worsensLoads reports whether moving the cold shard from source to target would make their loads less even. It compares
+// the last loads, or each pause of the clients would undo the moves of the hot shards.
 func (r roleWeights) worsensLoads(source, target topology.NodeID, shard LedShard) bool {
-	return !shard.isHot && shard.load > 0 && r[target].load+shard.load > r[source].load
+	return !shard.isHot && shard.lastLoad > 0 && r[target].lastLoad+shard.lastLoad > r[source].lastLoad
 }
 
 func (p *planner) findMedianStolenShare() float64 {
@@ -127,7 +135,10 @@ func (p *planner) isBetterLeader(left, right topology.NodeID, shard LedShard) bo
 		return !leftDeclines
 	}
 	leftWeight, rightWeight := p.predictLeaderWeight(left, shard), p.predictLeaderWeight(right, shard)
-	return leftWeight < rightWeight || leftWeight == rightWeight && p.leaders.isLighter(left, right, shard)
+	if shard.isHot && leftWeight != rightWeight {
+		return leftWeight < rightWeight
+	}
+	return p.leaders.isBetterTarget(shard.Leader, left, right, shard)
 }
 
 // weightSummary describes the nodes that may receive a shard. It spares a level cluster the search for targets.

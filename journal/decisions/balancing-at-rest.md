@@ -19,7 +19,7 @@ Each move lowers a sum of squares, so the planner stops **if its inputs are cons
 
 ## What failed
 
-The first version had only the four parts above. It passed both testers' scripts on real processes, and failed five of the model's seven cases.
+The first version had only the four parts above. It passed both of the tester's scripts on real processes, and failed five of the model's seven cases.
 
 | attempt | result on 60 and 120 nodes | change |
 |---|---|---|
@@ -28,8 +28,9 @@ The first version had only the four parts above. It passed both testers' scripts
 | A new controller takes its first samples as changes | 17 and 38 moves in ten changes of the controller | It takes the shards as settled: 10 and 9 |
 | Cold shards' loads count for the source too | A scan of 1,000 accesses a second, 12 s on each shard, caused about 60 and 110 moves **in every repetition** | Hot shards dodged the scan. Cold load now only keeps a hot shard from a target: no move |
 | A minimum gain for each move, against that scan | 12 and 40 moves in its first phase, as without it | Kept, because it is the cost of a move. I had guessed that the gains were marginal |
+| Moves by count look at the current loads | With skewed loads on all shards, each pause of 11 s caused about 26 and 60 moves | The counts were levelled in the pause, and the loads after it. They now look at each shard's last load: 0 to 6 |
 
-A scan that makes its shards hot (2,000 a second for 12 s each) is real load. Its repetitions caused 614, 17, 4, 3, 1 and 0 moves on 60 nodes, and 1,145, 24, 18, 2, 5 and 0 on 120.
+A scan that makes its shards hot (2,000 a second for 12 s each) is real load. Its repetitions caused 621, 21, 6, 5, 1 and 0 moves on 60 nodes, and 1,131, 21, 15, 2, 8 and 0 on 120.
 The first figure is high because each such shard moves most of its voters. Weighing a voter by the shard's writes would lower it, and needs them in the reports.
 
 ## Options not built

@@ -31,7 +31,9 @@ type election struct {
 	leaderDeadline   clock.Instant
 	campaignDeadline clock.Instant
 	// renewedAt is when campaignDeadline was last set.
-	renewedAt    clock.Instant
+	renewedAt clock.Instant
+	// margin is the part of both deadlines that pacing.timeoutMargin has added.
+	margin       time.Duration
 	failedCount  int
 	lastCampaign clock.Instant
 
@@ -61,6 +63,13 @@ func (e *election) extendDeadlines(now clock.Instant, pause time.Duration) {
 
 func (g *group) setCampaignDeadline(deadline clock.Instant) {
 	g.election.campaignDeadline, g.election.renewedAt, g.election.isQuiescent = deadline, g.store.now, false
+	g.election.margin = 0
+}
+
+// reduceMargin lets the deadlines follow a margin that has fallen since the leader's last message.
+func (e *election) reduceMargin(margin time.Duration) {
+	excess := max(0, e.margin-margin)
+	e.leaderDeadline, e.campaignDeadline, e.margin = e.leaderDeadline.Add(-excess), e.campaignDeadline.Add(-excess), e.margin-excess
 }
 
 // getRank orders the voters differently for each shard, which spreads the leaders.
@@ -75,11 +84,13 @@ func (g *group) getRankDelay() time.Duration {
 
 func (g *group) postponeElection() { g.setElectionTimeout(g.store.getElectionTimeout()) }
 
+// setElectionTimeout takes a timeout that includes pacing.timeoutMargin.
 func (g *group) setElectionTimeout(timeout time.Duration) {
 	timing, now := g.getTiming(), g.store.now
 	// The margin covers voters that received the last heartbeat later than the candidate did.
 	g.election.leaderDeadline = now.Add(timeout - 3*timing.HeartbeatInterval/2)
 	g.setCampaignDeadline(now.Add(timeout + g.getRankDelay()))
+	g.election.margin = g.store.pacing.timeoutMargin
 }
 
 func (g *group) scheduleCampaign(delay time.Duration) {

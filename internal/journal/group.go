@@ -176,6 +176,7 @@ func (g *group) extendDeadlines(pause time.Duration) {
 func (g *group) tick() {
 	g.checkDirectoryForRebuild()
 	g.enforceSupersession()
+	g.election.reduceMargin(g.store.pacing.timeoutMargin)
 	g.advance()
 	if g.leadership != nil && g.leadership.quiescence.isQuiescent {
 		g.tickQuiescentLeader()

@@ -201,12 +201,11 @@ func TestFailoverAfterALinkDelayHasEnded(t *testing.T) {
 					c.Network.SetConditions(from.Name, to.Name, rpc.Conditions{Delay: delay})
 				}
 			}
-			time.Sleep(2500*time.Millisecond + 3*delay)
+			time.Sleep(time.Second + 4*delay)
 		}
 		c.put(2, "0001", "new")
-		time.Sleep(150 * time.Millisecond)
 		c.isolate(leaderZone...)
-		time.Sleep(1200 * time.Millisecond)
+		time.Sleep(1500 * time.Millisecond)
 		require.NotNil(t, c.FindLeader(2))
 		require.NotContains(t, listNames(leaderZone), c.FindLeader(2).Name)
 	})

@@ -104,9 +104,10 @@ func (m *latencyMeter) recordSync(latency time.Duration) {
 }
 
 func (m *latencyMeter) recordRoundTrip(voter topology.StoreID, sample latencySample) {
-	if previous, found := m.roundTrips[voter]; found && sample.latency > slowFactor*previous.latency+roundTripMargin {
-		m.isRefreshDue = true
-	}
+	previous, found := m.roundTrips[voter]
+	hasRisen := sample.latency > slowFactor*previous.latency+roundTripMargin
+	hasRecovered := previous.latency > slowFactor*sample.latency+minOverloadDelay
+	m.isRefreshDue = m.isRefreshDue || found && (hasRisen || hasRecovered)
 	m.roundTrips[voter] = sample
 	if minimum, found := m.minimums[voter]; !found || sample.latency <= minimum.latency || sample.time.Sub(minimum.time) > minimumLifetime {
 		m.minimums[voter] = sample
@@ -194,7 +195,7 @@ func (s *Store) getPingedGroup() *group {
 }
 
 // sendPing visits the voters of one shard in turn, so its cost does not depend on the size of the cluster.
-// After a round trip has risen sharply it pings them all, which spares the wait for their turns.
+// After a round trip has risen or fallen sharply it pings them all, which spares the wait for their turns.
 func (s *Store) sendPing(scheduledAt clock.Instant) {
 	if len(s.groups) == 0 {
 		return

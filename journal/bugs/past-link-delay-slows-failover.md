@@ -7,6 +7,9 @@ The voters of the healed zone refused pre-votes for that long.
 
 **Fix.** The slow decay applies only while the round trips are still raised, where it bridges the dips of an overload. Once they are normal, the extension halves in two ticks.
 
+That alone passed a test with a gap of 2.5 s, and the tester's script still took 4.7 s. With a gap of one second, the leader's last heartbeat had set the deadlines under the full extension, and nothing renewed them.
+The deadlines now shrink with the extension, and a round trip that falls sharply makes the store ping all voters at once.
+
 **Rejected.** A cap of 2 s would weaken the protection during an overload, and still miss the promised 0.8 s. Telling a shortage of CPU from a slow link by the process's own scheduling delays would keep the bug on any busy machine.
 
 **Test.** `TestFailoverAfterALinkDelayHasEnded`, which fails with the failpoint `keep-margin-after-overload`. `TestOverloadedStoresKeepTheirLeaders` is unchanged.

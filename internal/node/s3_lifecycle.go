@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
@@ -14,7 +15,12 @@ const (
 	// not ready by then answers 503, so that no client waits for an answer indefinitely.
 	maxAcceptDelay    = 3 * time.Second
 	readyPollInterval = 10 * time.Millisecond
+	// maxUnreadyHeartbeats, about 30 s, is how long a started node waits for every shard to have a leader.
+	maxUnreadyHeartbeats = 75
 )
+
+// errNoLeaderYet fails the health check of a node that already serves the other shards.
+var errNoLeaderYet = errors.New("has no leader yet")
 
 // serveS3 accepts connections once the node is ready. A load balancer that only checks the port, or has not noticed
 // the restart, sends requests before that.
@@ -28,12 +34,13 @@ func (n *Node) serveS3(ctx context.Context) error {
 }
 
 // Drain fails the health checks and serves on for delay, so that load balancers stop sending requests before Stop
-// closes the port. Each response asks its client to reconnect. A node that is not ready returns at once.
+// closes the port. Each response asks its client to reconnect. A node that refuses every request returns at once.
 func (n *Node) Drain(delay time.Duration) {
-	wasReady := n.CheckReady() == nil
+	err := n.CheckReady()
+	wasServing := err == nil || errors.Is(err, errNoLeaderYet)
 	n.s3Server.DisableKeepAlive()
 	n.isStopping.Store(true)
-	if wasReady && delay > 0 {
+	if wasServing && delay > 0 {
 		n.logger.Info("draining the S3 port", "delay", delay)
 		clock.Sleep(n.ctx, delay)
 	}

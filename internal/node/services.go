@@ -248,12 +248,13 @@ func (s *services) checkReady() error {
 	if s.hasBeenReady.Load() {
 		return nil
 	}
-	if s.agent.GetHeartbeatCount() == 0 {
+	heartbeatCount := s.agent.GetHeartbeatCount()
+	if heartbeatCount == 0 {
 		return errors.New("the node has not reached the controller yet")
 	}
 	for _, shard := range s.view.Snapshot().Shards {
-		if s.view.GetLeaderHint(shard.Id) == 0 {
-			return fmt.Errorf("shard %d has no leader yet", shard.Id)
+		if s.view.GetLeaderHint(shard.Id) == 0 && heartbeatCount < maxUnreadyHeartbeats {
+			return fmt.Errorf("shard %d %w", shard.Id, errNoLeaderYet)
 		}
 	}
 	s.hasBeenReady.Store(true)

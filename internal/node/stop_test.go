@@ -29,6 +29,34 @@ func TestStoppingLeaderStaysUntilItCanRedirectToItsSuccessor(t *testing.T) {
 	})
 }
 
+// startWithoutLeaderHints adds a gateway that no probe has found ready, and that knows no shard's leader.
+func (c *testCluster) startWithoutLeaderHints() *Node {
+	c.runFor(20 * time.Second) // The leaders settle, so no heartbeat replaces the hints.
+	c.startS3Node(c.newGatewayConfig("g1"))
+	c.runFor(5 * time.Second)
+	c.getView("g1").SetLiveness(&topology.Liveness{})
+	c.nodes["g1"].services.Load().hasBeenReady.Store(false)
+	require.ErrorIs(c.t, c.nodes["g1"].CheckReady(), errNoLeaderYet)
+	return c.nodes["g1"]
+}
+
+func TestNodeDrainsAlthoughAShardHasNoLeader(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		gateway, start := cluster.startWithoutLeaderHints(), time.Now()
+		gateway.Drain(DefaultDrainDelay)
+		require.Equal(t, DefaultDrainDelay, time.Since(start))
+	})
+}
+
+func TestNodeBecomesReadyAlthoughAShardHasNoLeader(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		gateway := cluster.startWithoutLeaderHints()
+		cluster.runFor(30 * time.Second)
+		cluster.getView("g1").SetLiveness(&topology.Liveness{})
+		require.NoError(t, gateway.CheckReady())
+	})
+}
+
 func TestStopEndsTheRetriesOfADownloadAtItsTimeout(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		const objectSize, stopTimeout = 16 << 20, 10 * time.Second

@@ -1,6 +1,7 @@
 package webidentity
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -11,6 +12,7 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -92,38 +94,47 @@ func (s *keyState) selectKeys(id string) (keys []jose.JSONWebKey) {
 	return keys
 }
 
-// findKeys returns the keys that may have signed a token with the key ID id.
-func (c *keyCache) findKeys(ctx context.Context, id string) ([]jose.JSONWebKey, error) {
-	state := c.state.Load()
-	if keys := state.selectKeys(id); len(keys) > 0 && c.getTime().Sub(state.fetchTime) < refreshAge {
-		return keys, nil
-	}
-	state = c.refreshKeys(ctx)
-	if keys := state.selectKeys(id); len(keys) > 0 && c.getTime().Sub(state.fetchTime) < maxKeyAge {
-		return keys, nil
-	}
-	return nil, state.err
+// isIssuerDown reports whether an attempt has failed so recently that the next one need not have ended.
+func (s *keyState) isIssuerDown(now time.Time) bool {
+	return s.err != nil && now.Sub(s.attemptTime) < minFetchInterval+fetchTimeout
 }
 
-func (c *keyCache) refreshKeys(ctx context.Context) *keyState {
+// hasSigner reports whether a key with the ID id satisfies isSigner. It fetches the keys again if none does, because an
+// issuer can replace a key and keep its ID, or use no IDs.
+func (c *keyCache) hasSigner(ctx context.Context, id string, isSigner func(jose.JSONWebKey) bool) (bool, error) {
+	state := c.state.Load()
+	if c.getTime().Sub(state.fetchTime) < refreshAge && slices.ContainsFunc(state.selectKeys(id), isSigner) {
+		return true, nil
+	}
+	state, err := c.refreshKeys(ctx)
+	now, maxAge := c.getTime(), refreshAge
+	if state.isIssuerDown(now) {
+		maxAge = maxKeyAge
+	}
+	if now.Sub(state.fetchTime) < maxAge && slices.ContainsFunc(state.selectKeys(id), isSigner) {
+		return true, nil
+	}
+	return false, cmp.Or(err, state.err)
+}
+
+// refreshKeys returns the earlier state and an error if too many requests wait.
+func (c *keyCache) refreshKeys(ctx context.Context) (*keyState, error) {
 	defer c.waiterCount.Add(-1)
 	if c.waiterCount.Add(1) > maxWaiters {
-		refused := *c.state.Load()
-		refused.err = fmt.Errorf("%d requests wait for the issuer", maxWaiters)
-		return &refused
+		return c.state.Load(), fmt.Errorf("%d requests wait for the issuer", maxWaiters)
 	}
 	c.fetchMutex.Lock()
 	defer c.fetchMutex.Unlock()
 	next := *c.state.Load()
 	if c.getTime().Sub(next.attemptTime) < minFetchInterval {
-		return &next
+		return &next, nil
 	}
 	keys, err := c.fetchKeys(ctx)
 	if next.attemptTime, next.err = c.getTime(), err; err == nil {
 		next.keys, next.fetchTime = keys, next.attemptTime
 	}
 	c.state.Store(&next)
-	return &next
+	return &next, nil
 }
 
 func (c *keyCache) fetchKeys(ctx context.Context) (keys []jose.JSONWebKey, err error) {

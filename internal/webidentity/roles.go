@@ -138,14 +138,13 @@ func (r *role) verifySignature(ctx context.Context, token string) (claims jwt.Cl
 	if err != nil {
 		return claims, fmt.Errorf("%w: it is not a JWT with an asymmetric signature", ErrInvalidToken)
 	}
-	keys, err := r.keys.findKeys(ctx, parsed.Headers[0].KeyID)
+	isSigner := func(key jose.JSONWebKey) bool { return parsed.Claims(key.Key, &claims) == nil }
+	isSigned, err := r.keys.hasSigner(ctx, parsed.Headers[0].KeyID, isSigner)
 	if err != nil {
 		return claims, fmt.Errorf("%w: %w", ErrIssuerUnavailable, err)
 	}
-	for _, key := range keys {
-		if parsed.Claims(key.Key, &claims) == nil {
-			return claims, nil
-		}
+	if isSigned {
+		return claims, nil
 	}
 	return claims, fmt.Errorf("%w: no key of the issuer has signed it", ErrInvalidToken)
 }

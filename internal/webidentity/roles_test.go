@@ -57,24 +57,17 @@ func TestOnlyAValidTokenOfAListedSubjectAssumesTheRole(t *testing.T) {
 }
 
 func TestKeysFollowRotationsAndOutlastAShortOutage(t *testing.T) {
-	issuer, now := issuertest.Start(t), time.Now()
-	roles, err := LoadRoles(issuer.WriteRoles("KEY"))
-	require.NoError(t, err)
-	roles.byName["engine"].keys.getTime = func() time.Time { return now }
-	verifyAfter := func(delay time.Duration, token string) error {
-		now = now.Add(delay)
-		_, err := roles.Verify(t.Context(), "engine", token, now)
-		return err
-	}
+	issuer := issuertest.Start(t)
+	cache, verifyAfter := startClockedRoles(t, issuer)
 	first := issuer.Sign(issuer.GetClaims())
 	require.NoError(t, verifyAfter(0, first))
 	issuer.RotateKey()
 	second := issuer.Sign(issuer.GetClaims())
 	require.ErrorIs(t, verifyAfter(0, second), ErrInvalidToken)
 	require.EqualValues(t, 1, issuer.FetchCount.Load())
-	roles.byName["engine"].keys.waiterCount.Store(maxWaiters)
+	cache.waiterCount.Store(maxWaiters)
 	require.ErrorIs(t, verifyAfter(minFetchInterval, second), ErrIssuerUnavailable)
-	roles.byName["engine"].keys.waiterCount.Store(0)
+	cache.waiterCount.Store(0)
 	require.NoError(t, verifyAfter(0, second))
 	require.ErrorIs(t, verifyAfter(0, first), ErrInvalidToken)
 
@@ -102,5 +95,47 @@ func TestInvalidRoleFileNamesTheCause(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, []byte("roles: ["+content+"]"), 0o600))
 		_, err := LoadRoles(path)
 		require.ErrorContains(t, err, expected, content)
+	}
+}
+
+// startClockedRoles returns the cache of the issuer's keys, and a function that advances its clock and verifies a token.
+func startClockedRoles(t *testing.T, issuer *issuertest.Issuer) (*keyCache, func(time.Duration, string) error) {
+	roles, err := LoadRoles(issuer.WriteRoles("KEY"))
+	require.NoError(t, err)
+	cache, now := roles.byName["engine"].keys, time.Now()
+	cache.getTime = func() time.Time { return now }
+	return cache, func(delay time.Duration, token string) error {
+		now = now.Add(delay)
+		_, err := roles.Verify(t.Context(), "engine", token, now)
+		return err
+	}
+}
+
+func TestBurstUsesOldKeysOnlyWhileTheIssuerIsDown(t *testing.T) {
+	t.Parallel()
+	issuer := issuertest.Start(t)
+	cache, verifyAfter := startClockedRoles(t, issuer)
+	token := issuer.Sign(issuer.GetClaims())
+	require.NoError(t, verifyAfter(0, token))
+	cache.waiterCount.Store(maxWaiters)
+	require.ErrorIs(t, verifyAfter(refreshAge, token), ErrIssuerUnavailable)
+
+	issuer.IsDown.Store(true)
+	cache.waiterCount.Store(0)
+	require.NoError(t, verifyAfter(0, token))
+	cache.waiterCount.Store(maxWaiters)
+	require.NoError(t, verifyAfter(minFetchInterval, token))
+	require.ErrorIs(t, verifyAfter(time.Minute, token), ErrIssuerUnavailable, "the issuer may have returned")
+}
+
+func TestKeyThatIsReplacedWithoutANewIDIsFetched(t *testing.T) {
+	t.Parallel()
+	for _, id := range []string{"", "constant"} {
+		issuer := issuertest.Start(t)
+		_, verifyAfter := startClockedRoles(t, issuer)
+		for range 2 {
+			issuer.ReplaceKey(id)
+			require.NoError(t, verifyAfter(minFetchInterval, issuer.Sign(issuer.GetClaims())))
+		}
 	}
 }

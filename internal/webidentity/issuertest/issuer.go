@@ -52,10 +52,13 @@ func Start(t testing.TB) *Issuer {
 }
 
 // RotateKey replaces the signing key.
-func (i *Issuer) RotateKey() {
+func (i *Issuer) RotateKey() { i.ReplaceKey(rand.Text()) }
+
+// ReplaceKey is RotateKey with a given key ID, which may be empty.
+func (i *Issuer) ReplaceKey(id string) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(i.t, err)
-	i.key.Store(&jose.JSONWebKey{Key: key, KeyID: rand.Text()})
+	i.key.Store(&jose.JSONWebKey{Key: key, KeyID: id})
 }
 
 // GetClaims returns claims that may assume the role of WriteRoles for a day.

@@ -2,6 +2,7 @@
 package audit
 
 import (
+	"context"
 	"io"
 	"net/netip"
 	"strconv"
@@ -9,6 +10,8 @@ import (
 	"time"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tyto-store/tyto/internal/logqueue"
 )
@@ -20,6 +23,8 @@ const (
 	maxValueSize = 1100
 	// maxSourceSize exceeds a bucket and a key of which every byte is percent-encoded, and a version ID.
 	maxSourceSize = 3400
+	// anonymousBytesPerDay bounds what requests without credentials add to the log, and is also their burst.
+	anonymousBytesPerDay = 64 << 20
 )
 
 // Event is one line. Its empty fields are omitted.
@@ -46,18 +51,20 @@ type Event struct {
 	IsLowPriority bool
 }
 
-// Log never blocks, and is safe for concurrent use. A nil Log records nothing.
+// Log blocks no request, and is safe for concurrent use. A nil Log records nothing.
 type Log struct {
-	queue         logqueue.Queue
-	includesReads bool
-	buffers       sync.Pool
+	queue          logqueue.Queue
+	includesReads  bool
+	buffers        sync.Pool
+	anonymousBytes *rate.Limiter
 }
 
 // NewLog returns a log that writes batches of lines to output.
 func NewLog(output io.Writer, includesReads bool) *Log {
 	return &Log{
 		queue: logqueue.Queue{Output: output, Delay: batchDelay}, includesReads: includesReads,
-		buffers: sync.Pool{New: func() any { return new([]byte) }},
+		buffers:        sync.Pool{New: func() any { return new([]byte) }},
+		anonymousBytes: rate.NewLimiter(rate.Limit(anonymousBytesPerDay/(24*time.Hour).Seconds()), anonymousBytesPerDay),
 	}
 }
 
@@ -84,18 +91,39 @@ func (l *Log) Record(event *Event) {
 	if l == nil {
 		return
 	}
+	line := l.formatLine(event)
+	defer l.buffers.Put(line)
+	isAnonymous := event.KeyID == "" && event.User == ""
+	switch {
+	case !event.IsLowPriority:
+		_, _ = l.queue.Write(*line) // It never fails.
+	case isAnonymous && !l.anonymousBytes.AllowN(time.Now(), len(*line)):
+		l.queue.CountDroppedLine()
+	default:
+		l.queue.WriteLowPriority(*line)
+	}
+}
+
+// RecordWhenRoom is Record for background work, which waits for a slow output instead of losing lines or displacing those of requests.
+func (l *Log) RecordWhenRoom(ctx context.Context, event *Event) {
+	if l == nil {
+		return
+	}
+	line := l.formatLine(event)
+	defer l.buffers.Put(line)
+	l.queue.WriteWhenRoom(ctx, *line)
+}
+
+// formatLine returns a buffer of l.buffers.
+func (l *Log) formatLine(event *Event) *[]byte {
 	buffer := l.buffers.Get().(*[]byte)
-	defer l.buffers.Put(buffer)
 	line := event.appendMembers((*buffer)[:0])
 	// Every later line has the total, so the log shows where it has gaps.
 	if droppedCount := l.GetDroppedCount(); droppedCount > 0 {
 		line = strconv.AppendUint(append(line, `,"dropped_lines":`...), droppedCount, 10)
 	}
-	if *buffer = append(line, "}\n"...); event.IsLowPriority {
-		l.queue.WriteLowPriority(*buffer)
-	} else {
-		_, _ = l.queue.Write(*buffer) // It never fails.
-	}
+	*buffer = append(line, "}\n"...)
+	return buffer
 }
 
 func (e *Event) appendMembers(line []byte) []byte {

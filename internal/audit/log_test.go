@@ -131,3 +131,44 @@ func BenchmarkRecord(b *testing.B) {
 		log.Record(event)
 	}
 }
+
+func TestRequestsWithoutCredentialsAddABoundedSizeEachDay(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		size := 0
+		log := NewLog(writerFunc(func(batch []byte) (int, error) { size += len(batch); return len(batch), nil }), false)
+		refusal := &Event{Source: strings.Repeat("s", maxSourceSize), Status: 403, IsLowPriority: true}
+		log.anonymousBytes.AllowN(time.Now(), anonymousBytesPerDay-1<<20)
+		for range 1000 {
+			log.Record(refusal)
+			log.Flush()
+		}
+		require.InDelta(t, 1<<20, size, 2*maxSourceSize)
+		droppedCount := log.GetDroppedCount()
+		require.NotZero(t, droppedCount)
+		log.Record(&Event{KeyID: "key", Source: refusal.Source, Status: 403, IsLowPriority: true})
+		time.Sleep(time.Minute)
+		log.Record(refusal)
+		log.Flush()
+		require.Equal(t, droppedCount, log.GetDroppedCount())
+	})
+}
+
+func TestSweepWaitsForASlowOutputAndLeavesRoomForRequests(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const sweepLineCount = 4000
+		lineCount := 0
+		log := NewLog(writerFunc(func(batch []byte) (int, error) {
+			time.Sleep(100 * time.Millisecond)
+			lineCount += bytes.Count(batch, []byte("\n"))
+			return len(batch), nil
+		}), false)
+		for range sweepLineCount {
+			log.RecordWhenRoom(t.Context(), &Event{Source: strings.Repeat("s", maxSourceSize)})
+			log.Record(&Event{KeyID: "key"})
+		}
+		log.Flush()
+		require.Equal(t, 2*sweepLineCount, lineCount)
+	})
+}

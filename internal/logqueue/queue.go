@@ -3,6 +3,7 @@ package logqueue
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -11,8 +12,9 @@ import (
 
 const (
 	// maxQueuedBytes excludes the batch that is being written.
-	maxQueuedBytes = 4 << 20
-	flushTimeout   = time.Second
+	maxQueuedBytes   = 4 << 20
+	flushTimeout     = time.Second
+	roomPollInterval = 10 * time.Millisecond
 )
 
 // Queue is a writer that never blocks, because a node logs while it holds locks that every request needs.
@@ -43,15 +45,35 @@ func (q *Queue) Write(line []byte) (int, error) {
 // WriteLowPriority is Write that leaves half of the queue to the other lines.
 func (q *Queue) WriteLowPriority(line []byte) { q.add(line, maxQueuedBytes/2) }
 
+// WriteWhenRoom is for a writer that may block. It leaves a quarter of the queue to Write, unless ctx ends first.
+func (q *Queue) WriteWhenRoom(ctx context.Context, line []byte) {
+	for !q.tryAdd(line, maxQueuedBytes*3/4) {
+		select {
+		case <-time.After(roomPollInterval):
+		case <-ctx.Done():
+			q.add(line, maxQueuedBytes)
+			return
+		}
+	}
+}
+
+// CountDroppedLine is for a line that the caller has not queued.
+func (q *Queue) CountDroppedLine() { q.droppedCount.Add(1) }
+
 // GetDroppedCount returns the number of lines that were lost.
 func (q *Queue) GetDroppedCount() uint64 { return q.droppedCount.Load() }
 
 func (q *Queue) add(line []byte, limit int) {
+	if !q.tryAdd(line, limit) {
+		q.CountDroppedLine()
+	}
+}
+
+func (q *Queue) tryAdd(line []byte, limit int) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.queued)+len(line) > limit {
-		q.droppedCount.Add(1)
-		return
+		return false
 	}
 	q.queued = append(q.queued, line...)
 	if q.drained == nil {
@@ -59,6 +81,7 @@ func (q *Queue) add(line []byte, limit int) {
 	} else if len(q.queued) > maxQueuedBytes/8 {
 		q.skipDelayLocked()
 	}
+	return true
 }
 
 func (q *Queue) skipDelayLocked() {

@@ -196,16 +196,16 @@ func (s *sweep) commitEntry(ctx context.Context, entry []expiration) (hasConflic
 	for index, expired := range entry {
 		commands[index], expired.command.GatewayTime = expired.command, gatewayTime
 	}
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	commitContext, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	for index, result := range s.config.Metadata.CommitUnderConfiguration(ctx, s.bucket, commands) {
+	for index, result := range s.config.Metadata.CommitUnderConfiguration(commitContext, s.bucket, commands) {
 		switch {
 		case result == nil:
 			s.countExpiration(entry[index].kind)
-			s.auditExpiration(&entry[index], http.StatusNoContent, "")
+			s.auditExpiration(ctx, &entry[index], http.StatusNoContent, "")
 		case errors.Is(result, metadata.ErrOutcomeUnknown):
 			// If the command was applied, the next sweep finds nothing to record.
-			s.auditExpiration(&entry[index], http.StatusServiceUnavailable, object.ErrUnavailable.Code)
+			s.auditExpiration(ctx, &entry[index], http.StatusServiceUnavailable, object.ErrUnavailable.Code)
 			err = result
 		case errors.Is(result, metadata.ErrObjectReplaced):
 			hasConflict = true
@@ -225,11 +225,11 @@ func (s *Service) countExpiration(kind *expirationKind) {
 	}
 }
 
-func (s *sweep) auditExpiration(expired *expiration, status int, errorCode string) {
+func (s *sweep) auditExpiration(ctx context.Context, expired *expiration, status int, errorCode string) {
 	if s.config.Audit == nil {
 		return
 	}
-	s.config.Audit.Record(&audit.Event{
+	s.config.Audit.RecordWhenRoom(ctx, &audit.Event{
 		Time: s.config.Clock.Wall(), Operation: expired.kind.auditOperation, RuleID: expired.ruleID, Status: status, ErrorCode: errorCode,
 		Bucket: s.bucket.Name, Key: string(keys.DecodeObject(expired.command.Key)), VersionID: object.FormatVersionID(expired.command.VersionId),
 	})

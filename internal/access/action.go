@@ -7,14 +7,24 @@ type Action string
 
 // The actions that are checked besides the one that an operation declares.
 const (
-	GetObject        Action = "s3:GetObject"
-	PutObject        Action = "s3:PutObject"
-	GetObjectTagging Action = "s3:GetObjectTagging"
-	PutObjectTagging Action = "s3:PutObjectTagging"
-	TagResource      Action = "s3:TagResource"
-	ListBucket       Action = "s3:ListBucket"
-	ListAllMyBuckets Action = "s3:ListAllMyBuckets"
+	GetObject                  Action = "s3:GetObject"
+	GetObjectAttributes        Action = "s3:GetObjectAttributes"
+	DeleteObject               Action = "s3:DeleteObject"
+	DeleteObjectVersion        Action = "s3:DeleteObjectVersion"
+	BypassGovernanceRetention  Action = "s3:BypassGovernanceRetention"
+	PutObjectACL               Action = "s3:PutObjectAcl"
+	PutBucketACL               Action = "s3:PutBucketAcl"
+	PutBucketOwnershipControls Action = "s3:PutBucketOwnershipControls"
+	PutObject                  Action = "s3:PutObject"
+	GetObjectTagging           Action = "s3:GetObjectTagging"
+	PutObjectTagging           Action = "s3:PutObjectTagging"
+	TagResource                Action = "s3:TagResource"
+	ListBucket                 Action = "s3:ListBucket"
+	ListAllMyBuckets           Action = "s3:ListAllMyBuckets"
 )
+
+// NullVersionID names the version of a key that was written without versioning.
+const NullVersionID = "null"
 
 // mode is how much a grant permits. Each includes the lower ones.
 type mode uint8
@@ -89,12 +99,33 @@ func (a Action) managesPolicy() bool {
 	return a == "s3:GetBucketPolicy" || a == "s3:PutBucketPolicy" || a == "s3:DeleteBucketPolicy"
 }
 
+// isOnObject reports whether the resource of the action is BUCKET/KEY.
+func (a Action) isOnObject() bool {
+	name := string(a)
+	return strings.Contains(name, "Object") && !strings.Contains(name, "BucketObjectLock") || strings.HasPrefix(name, "s3:Replicate") ||
+		a == "s3:AbortMultipartUpload" || a == "s3:ListMultipartUploadParts" || a == BypassGovernanceRetention
+}
+
+// isOnAccount reports whether no bucket's policy applies to the action.
+func (a Action) isOnAccount() bool {
+	return a == ListAllMyBuckets || strings.Contains(string(a), "Account")
+}
+
 // actionSet has one bit for each known action.
 type actionSet [2]uint64
 
 func (s *actionSet) contains(index uint8) bool { return s[index/64]>>(index%64)&1 != 0 }
 
 func (s *actionSet) invert() { s[0], s[1] = ^s[0], ^s[1] }
+
+func (s *actionSet) listActions() (actions []Action) {
+	for action, properties := range knownActions {
+		if s.contains(properties.index) {
+			actions = append(actions, action)
+		}
+	}
+	return actions
+}
 
 // addMatches adds the actions whose names in lower case match selector, and reports whether there are any.
 func (s *actionSet) addMatches(selector pattern) (hasMatch bool) {

@@ -16,7 +16,7 @@ type Presence uint8
 const (
 	Absent Presence = iota
 	Present
-	// Ambiguous is for a key with several values. Its conditions hold in a Deny, and not in an Allow.
+	// Ambiguous is for a key with several values, or with one that S3 refuses. Its conditions hold in a Deny, and not in an Allow.
 	Ambiguous
 	// CheckedEarlier is for a setting of a multipart upload, in the requests after the one that has set it. Its conditions
 	// hold in an Allow, and not in a Deny.
@@ -38,6 +38,16 @@ const (
 	typeBool
 	typeAddress
 )
+
+const (
+	creationKey          = "s3:objectcreationoperation"
+	customerAlgorithmKey = "s3:x-amz-server-side-encryption-customer-algorithm"
+)
+
+// isUploadSetting reports whether only the first request of a multipart upload has the condition key.
+func isUploadSetting(key string) bool {
+	return key == "s3:x-amz-acl" || key == "s3:x-amz-storage-class" || strings.HasPrefix(key, "s3:x-amz-server-side-encryption")
+}
 
 // conditionKeys has the type of each supported key, by its name in lower case.
 var conditionKeys = map[string]valueType{
@@ -64,12 +74,19 @@ func (e *evaluation) findValue(key string) (string, Presence) {
 			return e.request.VersionID, Present
 		}
 		return "", Absent
+	case "s3:if-match":
+		if e.request.ETag != "" {
+			return e.request.ETag, Present
+		}
 	case "aws:userid":
 		return e.principal.Key.Id, Present
 	case "aws:principalarn":
 		return FormatKeyARN(e.principal.Key.Id), Present
 	case "aws:currenttime", "aws:epochtime":
 		return strconv.FormatInt(e.principal.Time.Unix(), 10), Present
+	}
+	if e.request.UploadStep == UploadContinuation && isUploadSetting(key) {
+		return "", CheckedEarlier
 	}
 	return e.environment.FindConditionValue(key)
 }
@@ -83,6 +100,7 @@ type condition struct {
 	holdsIfAbsent bool
 	// limitsCallers is set if the condition holds only for the keys or networks that it names.
 	limitsCallers bool
+	hasWildcards  bool
 }
 
 func (c *condition) holds(evaluated *evaluation, isDeny bool) bool {
@@ -95,6 +113,10 @@ func (c *condition) holds(evaluated *evaluation, isDeny bool) bool {
 	case CheckedEarlier:
 		return !isDeny
 	}
+	return c.accepts(value)
+}
+
+func (c *condition) accepts(value string) bool {
 	return slices.ContainsFunc(c.matchers, func(matches func(string) bool) bool { return matches(value) }) != c.isNegated
 }
 
@@ -173,6 +195,7 @@ func (p *parser) parseCondition(operatorName, key string, values []string) (cond
 			return parsed, fmt.Errorf("%s of %s: %w", operatorName, key, err)
 		}
 		parsed.matchers = append(parsed.matchers, matcher)
+		parsed.hasWildcards = parsed.hasWildcards || strings.ContainsAny(value, "*?")
 	}
 	return parsed, nil
 }
@@ -203,18 +226,23 @@ func parseBoolMatcher(_ *parser, text string) (func(string) bool, error) {
 	return func(value string) bool { return (value == "true") == expected }, err
 }
 
-func parseAddressMatcher(_ *parser, text string) (func(string) bool, error) {
+func parseNetwork(text string) (netip.Prefix, error) {
 	network, err := netip.ParsePrefix(text)
 	if address, addressErr := netip.ParseAddr(text); addressErr == nil {
 		network, err = address.Prefix(address.BitLen())
 	}
 	if err != nil || network.Addr().Is4In6() {
-		return nil, fmt.Errorf("%q is not an IPv4 or IPv6 address or network", text)
+		return network, fmt.Errorf("%q is not an IPv4 or IPv6 address or network", text)
 	}
+	return network, nil
+}
+
+func parseAddressMatcher(_ *parser, text string) (func(string) bool, error) {
+	network, err := parseNetwork(text)
 	return func(value string) bool {
 		address, err := netip.ParseAddr(value)
 		return err == nil && network.Contains(address)
-	}, nil
+	}, err
 }
 
 func parseOrderMatcher(parse func(string) (int64, error), compare func(actual, expected int64) bool) func(*parser, string) (func(string) bool, error) {

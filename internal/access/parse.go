@@ -31,6 +31,9 @@ type parser struct {
 	// bucket is empty for a session policy.
 	bucket              string
 	singleWildcardCount int
+	isValidating        bool
+	// text is that of the statement that is being parsed.
+	text statementText
 }
 
 // ParseSessionPolicy parses a policy that restricts temporary credentials.
@@ -62,7 +65,12 @@ func (p *parser) parsePolicy(text []byte) (*Policy, error) {
 	}
 	policy := &Policy{statements: make([]statement, len(entries))}
 	for index, entry := range entries {
-		if err := p.parseStatement(entry, &policy.statements[index]); err != nil {
+		p.text = statementText{}
+		err := p.parseStatement(entry, &policy.statements[index])
+		if err == nil && p.isValidating {
+			err = p.validateStatement(&policy.statements[index])
+		}
+		if err != nil {
 			return nil, fmt.Errorf("statement %d: %w", index+1, err)
 		}
 	}
@@ -136,6 +144,7 @@ func (p *parser) parsePrincipal(members map[string]any, parsed *statement) error
 	if err != nil || slices.Contains(names, "*") {
 		return err
 	}
+	p.text.principals = names
 	for _, name := range names {
 		match := principalPattern.FindStringSubmatch(name)
 		if match == nil {
@@ -163,9 +172,14 @@ func (p *parser) parseActions(members map[string]any, parsed *statement) error {
 		if !parsed.actions.addMatches(selector) {
 			return fmt.Errorf("%q is not an action of S3", name)
 		}
+		if p.isValidating {
+			p.text.actions = append(p.text.actions, actionSelector{name: fmt.Sprintf("the action %q", name)})
+			p.text.actions[len(p.text.actions)-1].actions.addMatches(selector)
+		}
 	}
 	if isNegated {
 		parsed.actions.invert()
+		p.text.actions = []actionSelector{{"NotAction", parsed.actions}}
 	}
 	return nil
 }
@@ -193,6 +207,7 @@ func (p *parser) parseResources(members map[string]any, parsed *statement) error
 			return fmt.Errorf("the resource %q is not in the bucket %q", name, p.bucket)
 		}
 		parsed.resources = append(parsed.resources, resource)
+		p.text.resources = append(p.text.resources, name)
 	}
 	return nil
 }
@@ -226,6 +241,8 @@ func (p *parser) parseConditions(conditions any, parsed *statement) error {
 				return err
 			}
 			parsed.conditions = append(parsed.conditions, added)
+			parsed.testsUploadSetting = parsed.testsUploadSetting || isUploadSetting(added.key)
+			p.text.conditions = append(p.text.conditions, conditionText{operatorName, values})
 		}
 	}
 	return nil

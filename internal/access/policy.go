@@ -17,7 +17,21 @@ type Request struct {
 	Prefix    string
 	// IsPartOfPut is set if the action only describes an object or a bucket that the request creates, so a grant needs no more for it.
 	IsPartOfPut bool
+	// IsUnversioned is set if the bucket has never had versioning.
+	IsUnversioned bool
+	UploadStep    UploadStep
+	// ETag is the value of s3:if-match for a key of DeleteObjects.
+	ETag string
 }
+
+// UploadStep is the part that a request for PutObject has in a multipart upload, or 0.
+type UploadStep uint8
+
+const (
+	UploadCreation UploadStep = iota + 1
+	// UploadContinuation is a part or the completion.
+	UploadContinuation
+)
 
 // Policy is a parsed policy document. It is immutable, and nil has no statements.
 type Policy struct {
@@ -31,9 +45,12 @@ type statement struct {
 	keyIDs       []string
 	excludesKeys bool
 	// resources match BUCKET or BUCKET/KEY.
-	resources         []pattern
-	excludesResources bool
-	conditions        []condition
+	resources          []pattern
+	excludesResources  bool
+	conditions         []condition
+	testsUploadSetting bool
+	// conditionKeyIDs has the access keys that the conditions name. Only ValidateBucketPolicy sets it.
+	conditionKeyIDs []string
 }
 
 type effect uint8
@@ -78,7 +95,23 @@ func (p *Principal) Allows(request *Request, bucketPolicy *Policy, environment E
 		}
 	}
 	result := bucketPolicy.evaluate(&evaluated)
-	return result == effectAllow || result == effectNone && isGranted
+	return (result == effectAllow || result == effectNone && isGranted) && !bucketPolicy.deniesEquivalentDeletion(&evaluated)
+}
+
+// deniesEquivalentDeletion implements S3's rule that a Deny of either action for deletes protects an unversioned object.
+func (p *Policy) deniesEquivalentDeletion(evaluated *evaluation) bool {
+	request := *evaluated.request
+	switch {
+	case request.Action == DeleteObjectVersion && request.VersionID == NullVersionID:
+		request.Action = DeleteObject
+	case request.Action == DeleteObject && request.IsUnversioned:
+		request.Action, request.VersionID = DeleteObjectVersion, NullVersionID
+	default:
+		return false
+	}
+	equivalent := *evaluated
+	equivalent.request, equivalent.actionIndex = new(request), knownActions[request.Action].index
+	return p.evaluate(&equivalent) == effectDeny
 }
 
 // HasGrantIn reports whether the grants of p cover any key of bucket.
@@ -99,7 +132,7 @@ func IsPublicPolicy(text []byte, bucket string) bool {
 // ListKeyIDs returns the access keys that p names, in any order and with repetitions.
 func (p *Policy) ListKeyIDs() (ids []string) {
 	for index := range p.statements {
-		ids = append(ids, p.statements[index].keyIDs...)
+		ids = append(append(ids, p.statements[index].keyIDs...), p.statements[index].conditionKeyIDs...)
 	}
 	return ids
 }
@@ -123,13 +156,20 @@ func (p *Policy) evaluate(evaluated *evaluation) (result effect) {
 func (s *statement) matches(evaluated *evaluation) bool {
 	if !s.actions.contains(evaluated.actionIndex) ||
 		(s.keyIDs == nil || slices.Contains(s.keyIDs, evaluated.principal.Key.Id)) == s.excludesKeys ||
-		slices.ContainsFunc(s.resources, func(resource pattern) bool { return resource.matches(evaluated.resource) }) == s.excludesResources {
+		!s.matchesResource(evaluated.resource) {
 		return false
 	}
+	// The completion creates the object, but only the creation of its upload shows the settings.
+	standsForCompletion := s.isDeny && s.testsUploadSetting && evaluated.request.UploadStep == UploadCreation
 	for index := range s.conditions {
-		if !s.conditions[index].holds(evaluated, s.isDeny) {
+		tested := &s.conditions[index]
+		if !tested.holds(evaluated, s.isDeny) && (!standsForCompletion || tested.key != creationKey) {
 			return false
 		}
 	}
 	return true
+}
+
+func (s *statement) matchesResource(name string) bool {
+	return slices.ContainsFunc(s.resources, func(resource pattern) bool { return resource.matches(name) }) != s.excludesResources
 }

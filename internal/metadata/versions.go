@@ -58,6 +58,17 @@ func (b *Bucket) GetVersioning() Versioning {
 	return configuration.Versioning
 }
 
+// SelectVersionID returns the ID of a version or marker that is added with writeID, or nil if it has none.
+func (v Versioning) SelectVersionID(writeID []byte) []byte {
+	switch {
+	case len(writeID) == 0 || v == Versioning_VERSIONING_UNSPECIFIED:
+		return nil
+	case v == Versioning_VERSIONING_SUSPENDED:
+		return NullVersionID
+	}
+	return writeID
+}
+
 // VersionEntry is a version of a key, or a common prefix.
 type VersionEntry struct {
 	Key string

@@ -18,6 +18,8 @@ type BucketPolicies interface {
 	// IsBucketPolicyCached reports whether every operation since policy was returned has used it. A shard refuses an
 	// operation that uses a replaced policy, so the result of one then proves that policy was current.
 	IsBucketPolicyCached(policy BucketPolicy) bool
+	// ReadRevocationFloor makes the node learn the floor of the root shard, as the reply to any read does.
+	ReadRevocationFloor(ctx context.Context) error
 	// SetBucketPolicy deletes the policy if text is empty. It enforces PublicAccessBlock.BlockPublicPolicy.
 	SetBucketPolicy(ctx context.Context, bucket string, text []byte) error
 }
@@ -34,8 +36,10 @@ type BucketPolicy struct {
 	// CORS and BlocksPublicACLs are from BucketSettings. They are here because they are confirmed with the policy.
 	CORS             []byte
 	BlocksPublicACLs bool
-	HasBucket        bool
-	source           *metadata.Bucket
+	// IsVersioned is set if the bucket's versioning is enabled or suspended.
+	IsVersioned bool
+	HasBucket   bool
+	source      *metadata.Bucket
 }
 
 func toBucketPolicy(bucket *metadata.Bucket, err error) (BucketPolicy, error) {
@@ -46,7 +50,10 @@ func toBucketPolicy(bucket *metadata.Bucket, err error) (BucketPolicy, error) {
 	if err == nil {
 		err = bucket.DecodeConfiguration(&configuration)
 	}
-	return BucketPolicy{Text: configuration.Policy, CORS: configuration.Cors, BlocksPublicACLs: configuration.BlocksPublicAcls, HasBucket: true, source: bucket}, translateError(err)
+	return BucketPolicy{
+		Text: configuration.Policy, CORS: configuration.Cors, BlocksPublicACLs: configuration.BlocksPublicAcls,
+		IsVersioned: configuration.Versioning != metadata.Versioning_VERSIONING_UNSPECIFIED, HasBucket: true, source: bucket,
+	}, translateError(err)
 }
 
 // ResolveBucketPolicy implements BucketPolicies.
@@ -62,6 +69,12 @@ func (s *Service) GetBucketPolicy(ctx context.Context, bucket string) (BucketPol
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
 	return toBucketPolicy(s.metadata.GetBucket(ctx, bucket))
+}
+
+// ReadRevocationFloor implements BucketPolicies. No bucket has the name that it reads, so the read is never cached.
+func (s *Service) ReadRevocationFloor(ctx context.Context) error {
+	_, err := s.GetBucketPolicy(ctx, "-")
+	return err
 }
 
 // IsBucketPolicyCached implements BucketPolicies.

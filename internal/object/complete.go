@@ -28,7 +28,17 @@ func (s *Service) CompleteUpload(ctx context.Context, input CompleteUploadInput)
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
 	output, err := s.commitCompletion(ctx, &input, id, call)
-	return s.finishCall(ctx, call, output, err)
+	output, err = s.finishCall(ctx, call, output, err)
+	return output.withholdChecksum(input.Encryption.CustomerKey), err
+}
+
+// checkEncryption requires a customer's key only if the request declares a checksum, whose verification would test a guess.
+func (input *CompleteUploadInput) checkEncryption(stored *metadata.Encryption) error {
+	hasChecksum := func(part CompletedPart) bool { return part.Checksum.Digest != nil }
+	if input.Encryption == (Encryption{}) && input.Checksum.Digest == nil && !slices.ContainsFunc(input.Parts, hasChecksum) {
+		return nil
+	}
+	return checkUploadEncryption(stored, input.Encryption)
 }
 
 func (s *Service) commitCompletion(
@@ -43,10 +53,8 @@ func (s *Service) commitCompletion(
 		if err != nil {
 			return WriteOutput{}, err
 		}
-		if input.Encryption != (Encryption{}) {
-			if err := checkUploadEncryption(cmp.Or(page.Upload.GetEncryption(), page.Completed.GetEncryption()), input.Encryption); err != nil {
-				return WriteOutput{}, err
-			}
+		if err := input.checkEncryption(cmp.Or(page.Upload.GetEncryption(), page.Completed.GetEncryption())); err != nil {
+			return WriteOutput{}, err
 		}
 		if page.Completed != nil {
 			return s.repeatCompletion(ctx, input, call, page.Completed, etag)

@@ -45,7 +45,8 @@ func (s *Service) CopyObject(ctx context.Context, input CopyInput) (output Write
 	default:
 		output, err = s.rewriteObject(ctx, openContext, &input, conditions)
 	}
-	return s.finishCall(ctx, &conditionalCall{bucket: input.Bucket, key: input.Key, conditions: conditions}, output, err)
+	output, err = s.finishCall(ctx, &conditionalCall{bucket: input.Bucket, key: input.Key, conditions: conditions}, output, err)
+	return output.withholdChecksum(input.Encryption.CustomerKey), err
 }
 
 // getCopyConditions also gives a call ID to a copy whose only conditions are on its source.
@@ -65,6 +66,44 @@ func (s *Service) getCopyConditions(input *CopyInput) (*metadata.Conditions, err
 	}
 	return s.addCallID(conditions, input.Attempt, "copy", input.Bucket, input.Key, source.Bucket, source.Key, source.VersionID,
 		source.Conditions.IfMatch, source.Conditions.IfNoneMatch, string(input.Headers), string(input.Tags), options+source.Fingerprint), nil
+}
+
+func (c *CopyInput) authorizeSource(source *Info) error {
+	if c.AuthorizeSource == nil {
+		return nil
+	}
+	return c.AuthorizeSource(source)
+}
+
+// bindTransferCheck returns the destination.checkTransfer for a source with versionID.
+func (c *CopySource) bindTransferCheck(versionID string) func(WriteOutput) error {
+	if c.CheckTransfer == nil {
+		return nil
+	}
+	return func(expected WriteOutput) error {
+		expected.SourceVersionID = versionID
+		return c.CheckTransfer(expected)
+	}
+}
+
+// checkTransfer precedes the transfer of a copy whose bytes get writeID. A retry of a decided call transfers nothing,
+// because its result has another version ID.
+func (s *Service) checkTransfer(ctx context.Context, bucket *metadata.Bucket, target *destination, writeID []byte) error {
+	if conditions := target.conditions; conditions.GetIsRetry() && conditions.StoresResult {
+		ctx, cancel := s.deadlines.limit(ctx)
+		defer cancel()
+		result, err := s.metadata.ReadCallResult(ctx, target.bucket, target.key, conditions)
+		if err != nil {
+			return err
+		} else if result != nil {
+			return metadata.ErrCallDecided
+		}
+	}
+	expected := WriteOutput{Encryption: getEncryptionMode(target.writeKey.stored)}
+	if target.uploadID == nil {
+		expected.VersionID = FormatVersionID(bucket.GetVersioning().SelectVersionID(writeID))
+	}
+	return target.checkTransfer(expected)
 }
 
 func (c *CopyInput) isSelfCopy() bool { return c.Source.Bucket == c.Bucket && c.Source.Key == c.Key }
@@ -98,7 +137,9 @@ func (s *Service) copyVersion(ctx, openContext context.Context, input *CopyInput
 	target := &destination{
 		conditionalCall: conditionalCall{bucket: input.Bucket, key: input.Key}, onTransferStart: input.Source.OnTransferStart,
 	}
-	if target.conditions, err = s.addSourceConditions(conditions, input, &source); err != nil {
+	target.checkTransfer = input.Source.bindTransferCheck(source.VersionID)
+	target.conditions, err = s.addSourceConditions(conditions, input, &source)
+	if err = cmp.Or(input.authorizeSource(&source.Info), err); err != nil {
 		if source.Body != nil {
 			source.Body.Close()
 		}
@@ -160,17 +201,19 @@ func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput, condi
 		if canShare, err := s.canShareBytes(ctx, input, record); !canShare {
 			return cmp.Or(err, error(errOtherEncryption))
 		}
-		source := toInfo(record)
+		source := s.describeVersion(ctx, input.Bucket, input.Source.VersionID, record)
 		if err := input.Source.Conditions.checkCopySource(&source); err != nil {
+			return err
+		}
+		if err := input.authorizeSource(&source); err != nil {
 			return err
 		}
 		update := &metadata.Object{
 			WriteId: record.WriteId, Revision: record.Revision, ModifiedTime: s.getTimestamp(), RequestId: conditions.GetRecordedID(),
 		}
 		update.Headers, update.Tags = input.selectAttributes(&source)
-		sourceVersionID := cmp.Or(input.Source.VersionID, source.VersionID)
 		if conditions != nil {
-			conditions.ReportedSourceVersion = sourceVersionID
+			conditions.ReportedSourceVersion = source.VersionID
 		}
 		receipt, err := s.metadata.SetAttributes(ctx, bucket, input.Key, versionID, update, conditions)
 		if err != nil {
@@ -181,7 +224,7 @@ func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput, condi
 		}
 		output, update.Size = toWriteOutput(record), record.Size
 		output.Expiration = s.findExpiration(ctx, input.Bucket, input.Key, update)
-		output.VersionID, output.SourceVersionID = FormatVersionID(receipt.VersionID), sourceVersionID
+		output.VersionID, output.SourceVersionID = FormatVersionID(receipt.VersionID), source.VersionID
 		output.ModificationTime = s.resolveStoredTime(ctx, input.Bucket, input.Key, update, receipt.StoredTime)
 		return nil
 	})
@@ -255,6 +298,7 @@ func (s *Service) copyPart(ctx context.Context, input *CopyPartInput, conditions
 		conditions.ReportedSourceVersion = source.VersionID
 	}
 	target.conditions, target.openContext, target.onTransferStart = conditions, openContext, input.Source.OnTransferStart
+	target.checkTransfer = input.Source.bindTransferCheck(source.VersionID)
 	return s.copyBytes(ctx, &source, ChecksumNone, target)
 }
 

@@ -2,6 +2,7 @@ package object
 
 import (
 	"context"
+	"errors"
 
 	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -10,6 +11,8 @@ import (
 
 var errPlaintextUpload = ErrInvalidRequest.withMessage(
 	"The bucket is now encrypted by default, but this upload was created without encryption. Start a new upload.")
+
+var errOtherCustomerKey = &Error{Code: "AccessDenied", Message: "The customer's encryption key is not that of the object."}
 
 // EncryptionMode says which kind of key encrypts a version or an upload.
 type EncryptionMode uint8
@@ -124,9 +127,17 @@ func checkCustomerKey(stored *metadata.Encryption, key *encryption.Secret) error
 	case isRequired && key == nil:
 		return ErrInvalidRequest.withMessage("The object or upload is encrypted with a customer's key, which the request must provide.")
 	case isRequired && !key.MatchesVerifier(stored.CustomerKeyVerifier):
-		return ErrInvalidArgument.withMessage("The customer's encryption key is not that of the object or upload.")
+		return errOtherCustomerKey
 	}
 	return nil
+}
+
+// withholdChecksum removes the checksum of plaintext that is under a customer's key, unless the request has had that key.
+func (o WriteOutput) withholdChecksum(verifiedKey *encryption.Secret) WriteOutput {
+	if o.Encryption == EncryptionCustomerKey && verifiedKey == nil {
+		o.Checksum = Checksum{}
+	}
+	return o
 }
 
 // findSecret returns the secret of stored, or nil for plaintext. checkCustomerKey must have accepted customerKey.
@@ -147,7 +158,11 @@ func checkUploadEncryption(stored *metadata.Encryption, stated Encryption) error
 	if stated.UsesMasterKey && getEncryptionMode(stored) != EncryptionMasterKey {
 		return ErrInvalidRequest.withMessage("The request asks for AES256, but the upload was not created with it.")
 	}
-	return checkCustomerKey(stored, stated.CustomerKey)
+	err := checkCustomerKey(stored, stated.CustomerKey)
+	if errors.Is(err, errOtherCustomerKey) {
+		return ErrInvalidArgument.withMessage("The customer's encryption key is not that of the upload.")
+	}
+	return err
 }
 
 // loadUploadKey sets target.uploadKey. It makes no call for a plain part of a plain upload.

@@ -383,3 +383,39 @@ func TestNothingIsEncryptedBeforeEveryNodeIsUpgraded(t *testing.T) {
 		require.ErrorIs(f, f.writer.SetDefaultEncryption(background, testBucket, true), ErrInvalidRequest)
 	})
 }
+
+func TestChecksumUnderACustomerKeyNeedsThatKey(t *testing.T) {
+	runWithMasterKey(t, func(f *fixture) {
+		data := []byte("1234")
+		checksum := computeChecksum(ChecksumSHA256, data)
+		f.putEncrypted("pin", Payload{Data: data, Checksum: checksum}, withCustomerKey)
+		source := CopySource{Bucket: testBucket, Key: "pin", VersionID: NullVersionID}
+		restored, err := f.writer.CopyObject(background, CopyInput{Bucket: testBucket, Key: "pin", Source: source})
+		require.NoError(f, err)
+		require.Zero(f, restored.Checksum)
+		require.Equal(f, "AccessDenied", findRefusal(getError(f.get(GetInput{Key: "pin", CustomerKey: otherCustomerKey}))).Code)
+
+		creation := CreateUploadInput{Key: "upload", ChecksumAlgorithm: ChecksumSHA256, Encryption: withCustomerKey}
+		request := f.uploadParts(creation)
+		upload := UploadPartInput{UploadName: request.UploadName, PartNumber: 1, Payload: Payload{Data: data}, Encryption: withCustomerKey}
+		part, err := f.writer.UploadPart(background, upload)
+		require.NoError(f, err)
+		for key, expected := range map[*encryption.Secret]Checksum{nil: {}, customerKey: checksum} {
+			listed, err := f.writer.ListParts(background, request.UploadName, PartPage{MaxParts: 1, CustomerKey: key})
+			require.NoError(f, err)
+			require.Equal(f, expected, listed.Parts[0].Checksum)
+		}
+		_, err = f.writer.ListParts(background, request.UploadName, PartPage{CustomerKey: otherCustomerKey})
+		require.ErrorIs(f, err, ErrInvalidArgument)
+
+		// The first completion and its repetition must both refuse to verify a guess.
+		for range 2 {
+			request.Parts = []CompletedPart{{PartNumber: 1, ETag: part.ETag.String(), Checksum: checksum}}
+			require.ErrorIs(f, getError(f.writer.CompleteUpload(background, request)), ErrInvalidRequest)
+			request.Parts[0].Checksum = Checksum{}
+			require.Zero(f, f.complete(request).Checksum)
+		}
+		request.Encryption = withCustomerKey
+		require.NotZero(f, f.complete(request).Checksum)
+	})
+}

@@ -101,8 +101,16 @@ func (s *Service) ListParts(ctx context.Context, name UploadName, page PartPage)
 		return ListPartsOutput{}, translateError(err)
 	}
 	output := ListPartsOutput{Upload: s.describeUpload(ctx, name.Bucket, name.Key, listed.Upload)}
+	if page.CustomerKey != nil {
+		if err := checkUploadEncryption(listed.Upload.Encryption, Encryption{CustomerKey: page.CustomerKey}); err != nil {
+			return ListPartsOutput{}, err
+		}
+	}
 	for _, part := range listed.Parts {
-		output.Parts = append(output.Parts, toPart(part))
+		described := toPart(part)
+		described.Encryption = output.Upload.Encryption
+		described.WriteOutput = described.withholdChecksum(page.CustomerKey)
+		output.Parts = append(output.Parts, described)
 		output.IsTruncated, output.NextPartNumberMarker = listed.IsTruncated, int(part.Number)
 	}
 	return output, nil

@@ -146,8 +146,7 @@ func (s *Service) GetObjectAttributes(ctx context.Context, input GetInput, page 
 		if err := checkCustomerKey(record.Encryption, input.CustomerKey); err != nil {
 			return err
 		}
-		output = AttributesOutput{Info: toInfo(record)}
-		output.VersionID = cmp.Or(input.VersionID, output.VersionID)
+		output = AttributesOutput{Info: s.describeVersion(ctx, input.Bucket, input.VersionID, record)}
 		first := max(page.PartNumberMarker, 0)
 		count := min(clampPageSize(page.MaxParts), output.ETag.PartCount-first)
 		if err := input.Conditions.checkRead(&output.Info); err != nil || count <= 0 {
@@ -194,8 +193,8 @@ func (s *Service) selectBytes(ctx context.Context, input *GetInput, record *meta
 	if err := checkCustomerKey(record.Encryption, input.CustomerKey); err != nil && !input.IgnoresCustomerKey {
 		return err
 	}
-	*output = GetOutput{Info: toInfo(record), Length: int64(record.Size), record: record, Expiration: s.findExpiration(ctx, input.Bucket, input.Key, record)}
-	output.VersionID = cmp.Or(input.VersionID, output.VersionID)
+	*output = GetOutput{Length: int64(record.Size), record: record, Expiration: s.findExpiration(ctx, input.Bucket, input.Key, record)}
+	output.Info = s.describeVersion(ctx, input.Bucket, input.VersionID, record)
 	if failpoint.IsEnabled("omit-last-byte") {
 		output.Length = max(0, output.Length-1)
 	}

@@ -182,6 +182,9 @@ type CopySource struct {
 	// OnTransferStart, if not nil, is called at most once, on the caller's goroutine: when the source and
 	// the destination have passed every check, and a transfer begins that can take long.
 	OnTransferStart func()
+	// CheckTransfer, if not nil, precedes OnTransferStart and each repetition of the transfer, and can refuse it. expected has the
+	// VersionID, SourceVersionID and Encryption of the result, unless the versioning changes or another attempt decides the call.
+	CheckTransfer func(expected WriteOutput) error
 }
 
 // CopyInput is the input of CopyObject.
@@ -202,6 +205,8 @@ type CopyInput struct {
 	// Encryption is not inherited from the source, except by a copy onto itself of a version under a master key.
 	Encryption Encryption
 	Attempt    Attempt
+	// AuthorizeSource, if not nil, is called with each version that the copy reads, and can refuse it.
+	AuthorizeSource func(source *Info) error
 }
 
 // Deletion names one key to delete, or one version of it to remove for good. IfMatch is as in Conditions.
@@ -343,6 +348,8 @@ type Part struct {
 
 // PartPage selects the parts after PartNumberMarker. MaxParts is clamped to MaxPageSize.
 type PartPage struct {
+	// CustomerKey is for ListParts, which omits the checksums of an upload under a customer's key without it.
+	CustomerKey                *encryption.Secret
 	PartNumberMarker, MaxParts int
 }
 

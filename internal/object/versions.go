@@ -10,13 +10,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // NullVersionID is the ID of the version that was written while the bucket's versioning was not enabled.
-const NullVersionID = "null"
+const NullVersionID = access.NullVersionID
 
 // Versioning is the state of a bucket as S3 spells it. It is empty if versioning was never enabled or suspended.
 type Versioning string
@@ -108,8 +109,19 @@ func FormatVersionID(id []byte) string {
 	return hex.EncodeToString(id)
 }
 
-// getVersionID returns "" for a record from before the bucket's versioning. A read cannot ask the bucket, whose
-// cached configuration may be old.
+// describeVersion takes a record whose read has just proven the cached bucket, and the version ID in the request, if any.
+func (s *Service) describeVersion(ctx context.Context, bucket, requestedID string, record *metadata.Object) Info {
+	info := toInfo(record)
+	if info.VersionID = cmp.Or(requestedID, info.VersionID); info.VersionID != "" {
+		return info
+	}
+	if isVersioned, _ := s.metadata.IsVersioned(ctx, bucket); isVersioned {
+		info.VersionID = NullVersionID
+	}
+	return info
+}
+
+// getVersionID returns "" for a record from before the bucket's versioning.
 func getVersionID(record *metadata.Object) string {
 	if record.VersionSequence == 0 {
 		return ""

@@ -36,6 +36,8 @@ type destination struct {
 	// onTransferStart is set for a copy. Its conditions are also checked before the transfer, which an
 	// upload's are not: a client that is still sending might see a reset instead of the response.
 	onTransferStart func()
+	// checkTransfer is nil, or CopySource.CheckTransfer.
+	checkTransfer func(expected WriteOutput) error
 	// openContext is set for a copy, and has the deadline that all its steps before a transfer share.
 	openContext context.Context
 	// readsStoredTime is set for CopyObject, the only write whose response has the object's time.
@@ -163,6 +165,16 @@ func (s *Service) writeStreamed(ctx context.Context, payload *Payload, target *d
 	if err != nil {
 		return WriteOutput{}, translateError(err)
 	}
+	owner := extent.Owner{BucketID: bucket.Id, Key: target.key, WriteID: extent.NewWriteID()}
+	var sealer *encryption.Cipher
+	if secret := target.writeKey.secret; secret != nil {
+		owner.WriteID, sealer = secret.NewSealer()
+	}
+	if target.checkTransfer != nil {
+		if err := s.checkTransfer(cmp.Or(target.openContext, ctx), bucket, target, owner.WriteID[:]); err != nil {
+			return WriteOutput{}, translateError(err)
+		}
+	}
 	if target.onTransferStart != nil {
 		target.onTransferStart()
 	}
@@ -172,11 +184,6 @@ func (s *Service) writeStreamed(ctx context.Context, payload *Payload, target *d
 	reader := &payloadReader{payload: payload, stall: stall, digester: newDigester(payload.Checksum.Algorithm, target.uploadID.getAlgorithm())}
 	if target.mayRepeatConditionalWrite() {
 		reader.digest = md5.New()
-	}
-	owner := extent.Owner{BucketID: bucket.Id, Key: target.key, WriteID: extent.NewWriteID()}
-	var sealer *encryption.Cipher
-	if secret := target.writeKey.secret; secret != nil {
-		owner.WriteID, sealer = secret.NewSealer()
 	}
 	written, digest, err := s.writer.WriteHashed(transferContext, owner, payload.Size, reader, sealer)
 	stall.pause()

@@ -34,6 +34,7 @@ func (w *writeCaller) Authorize() (revocationVersion uint64, err error) {
 	if w.call == nil {
 		return 0, errAbandonedWrite
 	}
+	w.call.reloadSourcePolicy()
 	if revocationVersion, err = w.call.confirmPermissions(); err == nil {
 		w.hasTriedCommit.Store(true)
 	}

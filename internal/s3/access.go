@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/tyto-store/tyto/internal/access"
+	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -89,14 +90,21 @@ func (c *call) confirmAccess() error {
 
 // confirmFailure returns the error that a request gets instead of err.
 func (c *call) confirmFailure(err error) error {
-	code := classifyError(err).Code
-	if code == "NoSuchBucket" || statusByCode[code] >= http.StatusInternalServerError {
+	failure := classifyError(err)
+	if failure.Is(object.ErrNoSuchBucket) || statusByCode[failure.Code] >= http.StatusInternalServerError {
 		c.permissions.revealsNothing = true
 	}
-	if accessErr := c.confirmAccess(); accessErr != nil {
+	isAbsent, accessErr := failure.Is(object.ErrNoSuchKey), c.confirmAccess()
+	if isAbsent && errors.Is(accessErr, errAccessDenied) && c.operation.action == access.GetObject && c.getVersionID() == "" {
+		// The read was denied only by the permissions that it has brought, so it gets the answer of any other denied read.
+		c.isAccessConfirmed = false
+		err = c.refuseRead()
+		return cmp.Or(c.confirmAccess(), err)
+	}
+	if accessErr != nil {
 		return accessErr
 	}
-	if code == "NoSuchKey" && !c.mayRevealAbsence() {
+	if isAbsent && !c.mayRevealAbsence(failure) {
 		c.resetHeaders()
 		return errAccessDenied
 	}

@@ -129,3 +129,5 @@ func getXMLText(document, name string) string {
 		}
 	}
 }
+
+func (s *policyStore) ReadRevocationFloor(context.Context) error { return nil }

@@ -8,9 +8,11 @@ import (
 	"github.com/tyto-store/tyto/internal/audit"
 )
 
-// isRefused reports whether the request has failed for its credentials or its permissions.
+// isRefused reports whether the request has failed for its credentials or its permissions, or names no operation that is built.
 func (c *call) isRefused() bool {
-	return c.status == http.StatusForbidden || c.principal.Key == nil && c.status >= http.StatusBadRequest && c.status < http.StatusInternalServerError
+	isClientError := c.status >= http.StatusBadRequest && c.status < http.StatusInternalServerError
+	return c.status == http.StatusForbidden || c.status == http.StatusNotImplemented ||
+		isClientError && (c.principal.Key == nil || c.operation == unknownOperation)
 }
 
 // auditRequest follows the response. DeleteObjects also has a line for each key that it may have deleted.
@@ -30,8 +32,8 @@ func (c *call) auditRequest() {
 	}
 	log.Record(&event)
 	if c.operation.scope == scopeEntries && c.errorCode != "" && c.caller != nil && c.caller.hasTriedCommit.Load() {
-		for _, request := range c.permissions.allowed {
-			event.Key, event.VersionID = request.Key, request.VersionID
+		for _, deletion := range c.attemptedDeletions {
+			event.Key, event.VersionID = deletion.Key, deletion.VersionID
 			log.Record(&event)
 		}
 	}

@@ -137,13 +137,17 @@ func (c *call) listBuckets() error {
 	if err != nil {
 		return err
 	}
+	// The read may have shown that the grants have changed.
+	if err := c.confirmAccess(); err != nil {
+		return err
+	}
 	prefix, region := c.getParameter("prefix"), c.getParameter("bucket-region")
 	const root = "ListAllMyBucketsResult"
 	result := c.startResult(root).raw(ownerElement).optionalText("Prefix", prefix).open("Buckets")
 	count, token := 0, ""
 	for _, bucket := range buckets {
 		if bucket.Name <= startAfter || !strings.HasPrefix(bucket.Name, prefix) ||
-			!c.principal.HasGrantIn(bucket.Name) || (region != "" && region != c.server.config.Region) {
+			!c.permissions.principal.HasGrantIn(bucket.Name) || (region != "" && region != c.server.config.Region) {
 			continue
 		}
 		if count == pageSize {

@@ -49,6 +49,8 @@ type call struct {
 
 	// resultVersionID is the version that the request has read or written.
 	resultVersionID string
+	// attemptedDeletions has the keys that DeleteObjects has passed to the shards.
+	attemptedDeletions []object.Deletion
 	// issuedSession is the result of an STS operation.
 	issuedSession *access.Session
 
@@ -143,6 +145,7 @@ func (c *call) finish() {
 	c.releaseBodyBuffer()
 	c.auditRequest()
 	c.permissions.reset()
+	c.attemptedDeletions = nil
 	c.server.metrics.observe(c, time.Since(c.started))
 	if cap(c.scratch) > maxRetainedScratchSize {
 		c.scratch = nil

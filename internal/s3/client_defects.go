@@ -18,10 +18,12 @@ func (c *call) isDeltaCommit() bool {
 }
 
 // mustAbortFailure reports whether an error response must lack its last chunk. s3fs takes a directory whose listing
-// gets a complete 5xx for an empty one, but raises an exception for an incomplete response.
+// gets a complete 5xx for an empty one, but raises an exception for an incomplete response. A request
+// that fails before its authentication has no operation yet.
 func (c *call) mustAbortFailure(status int) bool {
-	return status >= http.StatusInternalServerError && status != http.StatusNotImplemented && c.operation.name == "ListObjectsV2" &&
-		c.getParameter("delimiter") != "" && strings.Contains(c.getHeader("user-agent"), "aiobotocore/") && c.exchange.CanRespondChunked()
+	listsDirectory := c.request.Method == http.MethodGet && c.key == "" && c.getParameter("delimiter") != ""
+	return status >= http.StatusInternalServerError && status != http.StatusNotImplemented && listsDirectory &&
+		strings.Contains(c.getHeader("user-agent"), "aiobotocore/") && c.exchange.CanRespondChunked()
 }
 
 // respondAborted sends body, and closes the connection without ending the response.

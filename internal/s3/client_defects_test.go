@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/object"
 )
 
@@ -33,6 +34,7 @@ func TestFailedDirectoryListingOfS3fsIsAborted(t *testing.T) {
 		storeErr, readErr error
 	}{
 		{directory, agent, object.ErrUnavailable, io.ErrUnexpectedEOF},
+		{"GET /lake?versions&delimiter=%2F", agent, object.ErrUnavailable, io.ErrUnexpectedEOF},
 		{directory, agent, object.ErrNoSuchBucket, nil},
 		{directory, "user-agent: Boto3/1.43", object.ErrUnavailable, nil},
 		{"GET /lake?list-type=2", agent, object.ErrUnavailable, nil},
@@ -46,4 +48,22 @@ func TestFailedDirectoryListingOfS3fsIsAborted(t *testing.T) {
 		require.Contains(t, string(body), "</Error>")
 		_ = response.Body.Close()
 	}
+}
+
+// unconfirmedAccess is that of a node that is cut off.
+type unconfirmedAccess struct{ Access }
+
+func (unconfirmedAccess) Resolve(string, string) (access.Principal, error) {
+	return access.Principal{}, access.ErrKeysUnconfirmed
+}
+
+func TestListingOfS3fsIsAbortedBeforeItsAuthentication(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, Config{}, func(server *Server) { server.config.Access = unconfirmedAccess{} })
+	conn := server.start(testRequest{line: "GET /lake?list-type=2&delimiter=%2F", headers: []string{"user-agent: aiobotocore/3.9.1"}})
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	_, err = io.ReadAll(response.Body)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }

@@ -10,7 +10,6 @@ import (
 
 // FindConditionValue implements access.Environment.
 func (c *call) FindConditionValue(key string) (string, access.Presence) {
-	isInUpload := c.operation.selector == "uploadId" && c.operation.action == access.PutObject
 	switch key {
 	case "aws:securetransport":
 		return strconv.FormatBool(c.server.config.TLS != nil), access.Present
@@ -34,7 +33,7 @@ func (c *call) FindConditionValue(key string) (string, access.Presence) {
 		if c.operation.action != access.PutObject {
 			return "", access.Absent
 		}
-		return strconv.FormatBool(c.operation.selector == "" || isInUpload && c.operation.method == "POST"), access.Present
+		return strconv.FormatBool(c.operation.createsObject()), access.Present
 	case "s3:delimiter", "s3:max-keys":
 		if value, isSet := c.findParameter(key[len("s3:"):]); isSet && (value != "" || key == "s3:delimiter") {
 			return value, access.Present
@@ -46,18 +45,14 @@ func (c *call) FindConditionValue(key string) (string, access.Presence) {
 		encoded, _, _ := strings.Cut(value, "?versionId=")
 		path, _ := url.QueryUnescape(encoded) // The operation refuses a source that cannot be decoded.
 		return strings.TrimPrefix(path, "/"), presence
-	case "s3:if-none-match":
-		// Policies require the header to forbid overwrites, since S3 accepts only * in a write. An ETag would allow one here.
-		value, presence := c.findHeaderValue("if-none-match")
-		if c.operation.isWrite() && presence == access.Present && value != "*" && value != `"*"` {
-			return "", access.Absent
+	case "s3:if-none-match", "s3:if-match":
+		// Policies require these headers to forbid blind overwrites. In a write, S3 accepts only * in the first, and no * in the second.
+		value, presence := c.findHeaderValue(key[len("s3:"):])
+		isRefusedByS3 := key == "s3:if-match" && hasWildcard(value) || key == "s3:if-none-match" && comparesETag(value)
+		if isRefusedByS3 && c.operation.action == access.PutObject {
+			return "", access.Ambiguous
 		}
 		return value, presence
-	case "s3:if-match":
-	default:
-		if isInUpload {
-			return "", access.CheckedEarlier
-		}
 	}
 	return c.findHeaderValue(strings.TrimPrefix(key, "s3:"))
 }
@@ -65,11 +60,12 @@ func (c *call) FindConditionValue(key string) (string, access.Presence) {
 // findHeaderValue treats an empty header as absent, like the operations.
 func (c *call) findHeaderValue(name string) (value string, presence access.Presence) {
 	count := 0
-	for _, header := range c.request.Headers {
+	for _, header := range c.exchange.Headers {
 		if header.Name == name {
-			value, count = header.Value, count+1
+			count++
 		}
 	}
+	value = c.getHeader(name)
 	switch {
 	case count > 1:
 		return "", access.Ambiguous

@@ -50,15 +50,13 @@ func (c *call) copyObject() (err error) {
 	if input.ChecksumAlgorithm, err = c.parseAlgorithmHeader("x-amz-checksum-algorithm"); err != nil {
 		return err
 	}
+	input.AuthorizeSource = func(source *object.Info) error { return c.authorizeCopiedTags(&input, source) }
 	output, err := c.runCopy(&input.Source, func(ctx context.Context) (object.WriteOutput, error) {
 		return c.objects.CopyObject(ctx, input)
 	})
 	if err != nil {
 		return err
 	}
-	c.addWrittenVersionHeader(&output)
-	c.addEncryptionHeaders(output.Encryption)
-	c.addVersionHeader(sourceVersionIDHeader, output.SourceVersionID)
 	c.addExpirationHeader(output.Expiration)
 	const root = "CopyObjectResult"
 	result := c.startResult(root)
@@ -76,19 +74,30 @@ func (c *call) parseDirective(header string) (isReplace bool, err error) {
 	return value == "REPLACE", nil
 }
 
-// parseCopySource returns the source of a copy, if the access key may read it.
-func (c *call) parseCopySource() (source object.CopySource, err error) {
+// splitCopySource returns the bucket, the key and the version that the request names.
+func (c *call) splitCopySource() (source object.CopySource, err error) {
 	// The version is split off before decoding, since an encoded key can contain "?versionId=".
-	encoded, versionID, _ := strings.Cut(c.joinHeader(copySourceHeader), "?versionId=")
+	encoded, versionID, hasVersion := strings.Cut(c.getHeader(copySourceHeader), "?versionId=")
 	path, err := url.QueryUnescape(encoded)
 	source.Bucket, source.Key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || source.Bucket == "" || source.Key == "" {
 		return source, object.NewArgumentError(copySourceHeader, encoded, "%s is %q; expected BUCKET/KEY, percent-encoded.", copySourceHeader, encoded)
 	}
-	if err := c.authorizeObject("s3:GetObject", source.Bucket, source.Key, versionID); err != nil {
+	if source.VersionID = versionID; hasVersion {
+		err = checkVersionParameter(c.operation, versionID)
+	}
+	return source, err
+}
+
+// parseCopySource returns the source of a copy, if the access key may read it.
+func (c *call) parseCopySource() (source object.CopySource, err error) {
+	if source, err = c.splitCopySource(); err != nil {
 		return source, err
 	}
-	source.VersionID, source.Conditions = versionID, c.parseConditions(&sourceConditionHeaders)
+	if err := c.authorizeObject("s3:GetObject", source.Bucket, source.Key, source.VersionID); err != nil {
+		return source, err
+	}
+	source.Conditions = c.parseConditions(&sourceConditionHeaders)
 	source.CustomerKey, err = c.parseCustomerKey(&sourceKeyHeaders)
 	return source, err
 }

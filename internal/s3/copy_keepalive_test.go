@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/xml"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -23,11 +24,23 @@ type slowCopyStore struct {
 	canceled chan struct{}
 }
 
+var (
+	longCopyOutput = object.WriteOutput{VersionID: "new", SourceVersionID: "old", Encryption: object.EncryptionMasterKey}
+	// errOtherVersion makes a copy succeed with another version ID than it has announced.
+	errOtherVersion = errors.New("the copy has another version ID")
+)
+
 func (s *slowCopyStore) CopyObject(ctx context.Context, input object.CopyInput) (object.WriteOutput, error) {
+	if err := input.Source.CheckTransfer(longCopyOutput); err != nil {
+		return object.WriteOutput{}, err
+	}
 	input.Source.OnTransferStart()
 	select {
 	case err := <-s.results:
-		return object.WriteOutput{}, err
+		if errors.Is(err, errOtherVersion) {
+			return object.WriteOutput{VersionID: "other"}, nil
+		}
+		return longCopyOutput, err
 	case <-ctx.Done():
 		close(s.canceled)
 		return object.WriteOutput{}, ctx.Err()
@@ -43,6 +56,9 @@ func startLongCopy(t *testing.T) (*slowCopyStore, *testServer, net.Conn, io.Read
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil) //nolint:bodyclose // The connection is closed instead.
 	require.NoError(t, err)
 	require.Equal(t, http.StatusOK, response.StatusCode)
+	for name, expected := range map[string]string{versionIDHeader: "new", sourceVersionIDHeader: "old", encryptionHeader: "AES256"} {
+		require.Equal(t, []string{expected}, response.Header.Values(name))
+	}
 	return store, server, conn, response.Body
 }
 
@@ -70,6 +86,14 @@ func TestFailedLongCopyNeverAppearsComplete(t *testing.T) {
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	require.Contains(t, string(actual), "<Code>ServiceUnavailable</Code>")
 	require.Error(t, xml.Unmarshal(actual, &struct{}{}), "a decoder that stops after the root element must fail too")
+}
+
+func TestLongCopyWithAnotherVersionThanItsHeaderFails(t *testing.T) {
+	store, _, _, body := startLongCopy(t)
+	store.results <- errOtherVersion
+	actual, err := io.ReadAll(body)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	require.Contains(t, string(actual), "<Code>ServiceUnavailable</Code>")
 }
 
 func TestLongCopyStopsWhenItsClientIsGone(t *testing.T) {

@@ -98,11 +98,12 @@ func (c *call) addCORSHeaders(status int) {
 
 // applyCORSRules adds the headers of the first rule that matches, and reports whether there is one.
 func (c *call) applyCORSRules(encoded []byte, method string, headerNames []string) bool {
+	// Every bucket gets this header, so that it does not show which ones exist.
+	c.exchange.AddHeader("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
 	var configuration cors.Configuration
 	if len(encoded) == 0 || configuration.UnmarshalVTUnsafe(encoded) != nil {
 		return false
 	}
-	c.exchange.AddHeader("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
 	origin := c.getHeader("origin")
 	rule := configuration.FindRule(origin, method, headerNames)
 	if rule == nil {

@@ -3,11 +3,16 @@ package s3
 import (
 	"cmp"
 	"encoding/xml"
+	"errors"
 	"net/http"
 	"slices"
 
+	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/object"
 )
+
+// maxDeletionRounds bounds the changes of its permissions that one DeleteObjects follows.
+const maxDeletionRounds = 4
 
 func init() {
 	registerFeature(feature{
@@ -52,7 +57,8 @@ type deleteRequestEntry struct {
 
 // checkDeletion returns the reason for not attempting entry, or nil.
 func (c *call) checkDeletion(entry *deleteRequestEntry) error {
-	if err := c.authorizeObject(c.operation.action, c.bucket, entry.Key.value, entry.VersionID.value); err != nil {
+	request := access.Request{Bucket: c.bucket, Key: entry.Key.value, VersionID: entry.VersionID.value, ETag: entry.ETag.value}
+	if err := c.requireActions(request, c.listDeletionActions([]access.Action{access.DeleteObject}, entry.ETag.value)); err != nil {
 		return err
 	}
 	if err := rejectOtherElements(entry.Others); err != nil {
@@ -67,6 +73,72 @@ func (c *call) checkDeletion(entry *deleteRequestEntry) error {
 	return nil
 }
 
+func isAllowedDeletion(outcome object.DeletionResult) bool {
+	return !errors.Is(outcome.Err, errAccessDenied)
+}
+
+// selectDeletions authorizes the entries with these indexes. It returns those to attempt, and sets the outcomes of the others.
+func (c *call) selectDeletions(entries []deleteRequestEntry, indexes []int, outcomes []object.DeletionResult) ([]object.Deletion, error) {
+	var attempt object.Attempt
+	if slices.ContainsFunc(entries, func(entry deleteRequestEntry) bool { return entry.ETag.isPresent }) {
+		attempt = c.parseAttempt()
+	}
+	c.caller.mutex.Lock()
+	defer c.caller.mutex.Unlock()
+	c.permissions.restartChecks()
+	deletions := make([]object.Deletion, 0, len(indexes))
+	for _, index := range indexes {
+		entry := &entries[index]
+		if outcomes[index].Err = c.checkDeletion(entry); outcomes[index].Err == nil {
+			deletions = append(deletions, object.Deletion{
+				Key: entry.Key.value, VersionID: entry.VersionID.value, IfMatch: entry.ETag.value, Attempt: attempt, Index: index,
+			})
+		}
+	}
+	return deletions, c.permissions.err
+}
+
+// deleteEntries returns the outcome of each entry. A change of the permissions that denies one key stops every deletion that is
+// not yet committed, so those are authorized again.
+func (c *call) deleteEntries(entries []deleteRequestEntry) ([]object.DeletionResult, error) {
+	outcomes := make([]object.DeletionResult, len(entries))
+	indexes := make([]int, len(entries))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	for range maxDeletionRounds {
+		deletions, err := c.selectDeletions(entries, indexes, outcomes)
+		var results []object.DeletionResult
+		if err == nil && len(deletions) > 0 {
+			c.attemptedDeletions = append(c.attemptedDeletions, deletions...)
+			results, err = c.objects.DeleteObjects(c.ctx, c.bucket, deletions)
+		}
+		if errors.Is(err, errAccessDenied) {
+			continue
+		}
+		if err != nil && len(indexes) == len(entries) {
+			return nil, err
+		}
+		if err != nil {
+			// Other keys may be deleted, and a 4xx would say that nothing has changed.
+			for _, index := range indexes {
+				outcomes[index].Err = err
+			}
+		}
+		indexes = indexes[:0]
+		for position, result := range results {
+			outcomes[deletions[position].Index] = result
+			if !isAllowedDeletion(result) {
+				indexes = append(indexes, deletions[position].Index)
+			}
+		}
+		if len(indexes) == 0 {
+			return outcomes, nil
+		}
+	}
+	return nil, newError("ServiceUnavailable", "The permissions changed during each attempt; retry the request.")
+}
+
 func (c *call) deleteObjects() error {
 	var request deleteRequest
 	if err := c.decodeDocument(maxLargeDocumentSize, object.MaxPageSize, &request); err != nil {
@@ -75,26 +147,13 @@ func (c *call) deleteObjects() error {
 	if count := len(request.Objects); count == 0 || count > object.MaxPageSize {
 		return newError("MalformedXML", "The request lists %d objects; expected 1 to %d.", count, object.MaxPageSize)
 	}
-	var attempt object.Attempt
-	if slices.ContainsFunc(request.Objects, func(entry deleteRequestEntry) bool { return entry.ETag.isPresent }) {
-		attempt = c.parseAttempt()
+	outcomes, err := c.deleteEntries(request.Objects)
+	if err != nil {
+		return err
 	}
-	refusals := make([]error, len(request.Objects))
-	deletions := make([]object.Deletion, 0, len(request.Objects))
-	for index := range request.Objects {
-		entry := &request.Objects[index]
-		if refusals[index] = c.checkDeletion(entry); refusals[index] == nil {
-			deletions = append(deletions, object.Deletion{
-				Key: entry.Key.value, VersionID: entry.VersionID.value, IfMatch: entry.ETag.value, Attempt: attempt, Index: index,
-			})
-		}
-	}
-	var outcomes []object.DeletionResult
-	if len(deletions) > 0 {
-		var err error
-		if outcomes, err = c.objects.DeleteObjects(c.ctx, c.bucket, deletions); err != nil {
-			return err
-		}
+	// An absent bucket gets the same refusal.
+	if !c.permissions.principal.HasGrantIn(c.bucket) && !slices.ContainsFunc(outcomes, isAllowedDeletion) {
+		return errAccessDenied
 	}
 	// SDKs retry only a failed request, and s3fs ignores the errors of keys.
 	for _, outcome := range outcomes {
@@ -106,10 +165,7 @@ func (c *call) deleteObjects() error {
 	const root = "DeleteResult"
 	result := c.startResult(root)
 	for index, entry := range request.Objects {
-		outcome := object.DeletionResult{Err: refusals[index]}
-		if outcome.Err == nil {
-			outcome, outcomes = outcomes[0], outcomes[1:]
-		}
+		outcome := outcomes[index]
 		c.auditDeletion(entry.Key.value, cmp.Or(entry.VersionID.value, outcome.MarkerID), outcome.Err)
 		if outcome.Err != nil {
 			classified := classifyError(outcome.Err)

@@ -106,13 +106,12 @@ func (c *call) checkEncryptionConflict() error {
 	return nil
 }
 
-// addEncryptionHeaders adds nothing after a long copy has sent its headers.
 func (c *call) addEncryptionHeaders(mode object.EncryptionMode) {
-	switch {
-	case c.hasSentDeclaration:
-	case mode == object.EncryptionMasterKey:
+	switch mode {
+	case object.EncryptionNone:
+	case object.EncryptionMasterKey:
 		c.exchange.AddHeader(encryptionHeader, encryptionAlgorithm)
-	case mode == object.EncryptionCustomerKey:
+	case object.EncryptionCustomerKey:
 		c.exchange.AddHeader(targetKeyHeaders.algorithm, encryptionAlgorithm)
 		c.addOptionalHeader(targetKeyHeaders.digest, c.joinHeader(targetKeyHeaders.digest))
 	}

@@ -1,11 +1,13 @@
 package s3
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/tyto-store/tyto/internal/object"
+	"github.com/tyto-store/tyto/internal/sigv4"
 )
 
 const (
@@ -98,8 +100,36 @@ func checkOneOf(values []string) func(*operation, string, string) error {
 	}
 }
 
-// checkHeaders refuses each header that asks for a feature that is not built, and each malformed value.
+// checkHeaders refuses each header that asks for a feature that is not built, and each malformed value. It also joins the lines
+// of a repeated header, as the signature does: whoever holds a signed request can split a value at any comma.
 func (c *call) checkHeaders() error {
+	err := c.checkHeaderLines()
+	if !hasRepeatedName(c.request.Headers) {
+		return err
+	}
+	var joined []sigv4.Field
+	for _, header := range c.request.Headers {
+		index := slices.IndexFunc(joined, func(earlier sigv4.Field) bool { return earlier.Name == header.Name })
+		if index < 0 {
+			joined = append(joined, header)
+		} else {
+			joined[index].Value += "," + header.Value
+		}
+	}
+	c.request.Headers = joined
+	return cmp.Or(err, c.checkHeaderLines())
+}
+
+func hasRepeatedName(headers []sigv4.Field) bool {
+	for index := range headers {
+		if _, isRepeated := sigv4.FindField(headers[:index], headers[index].Name); isRepeated {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *call) checkHeaderLines() error {
 	for _, header := range c.request.Headers {
 		rule := findHeaderRule(header.Name)
 		if rule != nil && rule.check != nil {

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/ascii"
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
@@ -65,7 +66,7 @@ func (c *call) getObject() (err error) {
 		c.addLastModifiedHeader(output.ModificationTime)
 		for name, value := range output.Headers.All() {
 			if string(name) == "Cache-Control" || string(name) == "Expires" {
-				c.exchange.AddStoredHeader(name, value)
+				c.exchange.AddStoredHeader(name, encodeStoredValue(name, value))
 			}
 		}
 		return c.respond(http.StatusNotModified, nil)
@@ -83,7 +84,7 @@ func (c *call) readObject(input object.GetInput) (object.GetOutput, error) {
 }
 
 func (c *call) respondObject(input *object.GetInput, output *object.GetOutput) error {
-	returnsTags := len(output.Tags) > 0 && c.shouldReturnTags(input.VersionID)
+	showsTags := len(output.Tags) > 0 && c.mayRead(access.GetObjectTagging, c.key, input.VersionID)
 	if err := c.confirmAccess(); err != nil {
 		if output.Body != nil {
 			_ = output.Body.Close()
@@ -99,10 +100,10 @@ func (c *call) respondObject(input *object.GetInput, output *object.GetOutput) e
 	if !output.IsNoncurrent {
 		c.addExpirationHeader(output.Expiration)
 	}
-	if len(output.Tags) > 0 {
+	if showsTags {
 		c.addCountHeader("x-amz-tagging-count", output.Tags.Len())
 	}
-	if returnsTags {
+	if showsTags && c.asksForTags() {
 		c.exchange.AddHeader("x-amz-tagging", encodeTags(output.Tags))
 	}
 	if input.PartNumber > 0 && output.ETag.PartCount > 0 {

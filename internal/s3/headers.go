@@ -1,11 +1,14 @@
 package s3
 
 import (
+	"fmt"
+	"mime"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/tyto-store/tyto/internal/ascii"
 	"github.com/tyto-store/tyto/internal/httpserver"
@@ -47,15 +50,12 @@ func (c *call) parseStoredHeaders() (stored object.Pairs, err error) {
 		return nil, err
 	}
 	metadataSize := 0
-	for index, header := range c.request.Headers {
+	for _, header := range c.request.Headers {
 		name, isContentHeader := contentHeaders[header.Name]
 		if !isContentHeader && !strings.HasPrefix(header.Name, metadataPrefix) {
 			continue
 		}
-		if slices.ContainsFunc(c.request.Headers[:index], func(earlier httpserver.Header) bool { return earlier.Name == header.Name }) {
-			continue
-		}
-		value := c.joinHeader(header.Name)
+		value := header.Value
 		if strings.ContainsFunc(value, func(character rune) bool {
 			return character < 0x80 && character != '\t' && unicode.IsControl(character)
 		}) {
@@ -102,13 +102,37 @@ func (c *call) addStoredHeaders(stored object.Pairs) {
 	hasContentType := slices.Contains(overridden, "Content-Type")
 	for name, value := range stored.All() {
 		if overridden == nil || !slices.Contains(overridden, string(name)) {
-			c.exchange.AddStoredHeader(name, value)
+			c.exchange.AddStoredHeader(name, encodeStoredValue(name, value))
 			hasContentType = hasContentType || string(name) == "Content-Type"
 		}
 	}
 	if !hasContentType {
 		c.exchange.AddHeader("Content-Type", defaultContentType)
 	}
+}
+
+// encodeStoredValue returns a header's value in ASCII, because some clients refuse a response with other bytes. As in S3, user
+// metadata follows RFC 2047. That would hide the structure of a content header, whose other bytes are percent-encoded instead.
+func encodeStoredValue(name, value []byte) []byte {
+	if !slices.ContainsFunc(value, func(character byte) bool { return character >= utf8.RuneSelf }) {
+		return value
+	}
+	if strings.HasPrefix(string(name), metadataPrefix) {
+		charset := "UTF-8"
+		if !utf8.Valid(value) {
+			charset = "ISO-8859-1"
+		}
+		return []byte(mime.BEncoding.Encode(charset, string(value)))
+	}
+	var encoded []byte
+	for _, character := range value {
+		if character < utf8.RuneSelf {
+			encoded = append(encoded, character)
+		} else {
+			encoded = fmt.Appendf(encoded, "%%%02X", character)
+		}
+	}
+	return encoded
 }
 
 func (c *call) addOptionalHeader(name, value string) {

@@ -102,6 +102,9 @@ func (s *recordingStore) UploadPart(_ context.Context, input object.UploadPartIn
 }
 
 func (s *recordingStore) CopyObject(_ context.Context, input object.CopyInput) (object.WriteOutput, error) {
+	if err := input.AuthorizeSource(&s.get.Info); err != nil {
+		return object.WriteOutput{}, err
+	}
 	return object.WriteOutput{}, s.record(input)
 }
 

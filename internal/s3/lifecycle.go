@@ -22,7 +22,11 @@ const (
 func init() {
 	registerFeature(feature{
 		operations: []*operation{
-			{name: "GetBucketLifecycleConfiguration", action: "s3:GetLifecycleConfiguration", resource: resourceBucket, method: "GET", selector: "lifecycle", handle: (*call).getLifecycle},
+			{
+				name: "GetBucketLifecycleConfiguration", action: "s3:GetLifecycleConfiguration", resource: resourceBucket, method: "GET",
+				// With this parameter, mc asks MinIO for an optional response header.
+				selector: "lifecycle", parameters: []string{"withUpdatedAt"}, handle: (*call).getLifecycle,
+			},
 			{name: "PutBucketLifecycleConfiguration", action: "s3:PutLifecycleConfiguration", resource: resourceBucket, method: "PUT", selector: "lifecycle", handle: (*call).putLifecycle},
 			{name: "DeleteBucketLifecycle", action: "s3:PutLifecycleConfiguration", resource: resourceBucket, method: "DELETE", selector: "lifecycle", handle: (*call).deleteLifecycle},
 		},

@@ -133,3 +133,10 @@ func TestExpirationHeaderEscapesTheRuleID(t *testing.T) {
 	require.Equal(t, `expiry-date="Wed, 02 Jan 2030 00:00:00 GMT", rule-id="old%20%22logs%22%0D%0A"`, actual)
 	require.NotContains(t, server.send(testRequest{line: "PUT /lake/key"}).header, "X-Amz-Expiration")
 }
+
+func TestLifecycleRequestOfMcIsAccepted(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, Config{Objects: &recordingStore{}})
+	expected := server.send(validRequests["GetBucketLifecycleConfiguration"])
+	require.Equal(t, expected.status, server.send(testRequest{line: "GET /lake?lifecycle=&withUpdatedAt=true"}).status)
+}

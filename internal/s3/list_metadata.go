@@ -38,7 +38,7 @@ func (d document) objectMetadata(metadata *object.ListedMetadata) document {
 		if hasContentType = hasContentType || name == "content-type"; strings.HasPrefix(name, metadataPrefix) {
 			name = http.CanonicalHeaderKey(name)
 		}
-		isElementName, text := elementNamePattern.MatchString(name), toXMLText(string(value))
+		isElementName, text := elementNamePattern.MatchString(name), toXMLText(string(encodeStoredValue(storedName, value)))
 		if isElementName {
 			d = d.text(name, text)
 		}
@@ -61,10 +61,8 @@ func encodeTags(tags object.Pairs) string {
 	return string(query)
 }
 
-// shouldReturnTags implements MinIO's extension by which mc reads an object together with its tags.
-func (c *call) shouldReturnTags(versionID string) bool {
-	return c.getHeader("x-amz-tagging-directive") == "ACCESS" && c.mayListMetadata(c.key, versionID)
-}
+// asksForTags implements MinIO's extension by which mc reads an object together with its tags.
+func (c *call) asksForTags() bool { return c.getHeader("x-amz-tagging-directive") == "ACCESS" }
 
 // appendEscapedPair extends a query string.
 func appendEscapedPair(query []byte, name, value string) []byte {

@@ -110,8 +110,6 @@ func (c *call) uploadPartCopy() (err error) {
 	if err != nil {
 		return err
 	}
-	c.addEncryptionHeaders(output.Encryption)
-	c.addVersionHeader(sourceVersionIDHeader, output.SourceVersionID)
 	const root = "CopyPartResult"
 	result := c.startResult(root).timestamp("LastModified", output.ModificationTime).etag(output.ETag)
 	return c.respondResult(root, result.checksum(output.Checksum))
@@ -217,6 +215,9 @@ func parsePartPage(markerText, maxPartsText string) (object.PartPage, error) {
 func (c *call) listParts() error {
 	page, err := parsePartPage(c.getParameter("part-number-marker"), c.getParameter("max-parts"))
 	if err != nil {
+		return err
+	}
+	if page.CustomerKey, err = c.parseCustomerKey(&targetKeyHeaders); err != nil {
 		return err
 	}
 	output, err := c.objects.ListParts(c.ctx, c.getUploadName(), page)

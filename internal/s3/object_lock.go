@@ -2,6 +2,8 @@ package s3
 
 import "net/http"
 
+const bypassRetentionHeader = "x-amz-bypass-governance-retention"
+
 var errNoObjectLock = newAbsenceError("InvalidRequest", "object lock configuration")
 
 func init() {
@@ -22,7 +24,7 @@ func init() {
 			)...),
 		headers: []headerRule{
 			{names: []string{"x-amz-bucket-object-lock-enabled"}, values: []string{"false", "False"}},
-			{names: []string{"x-amz-bypass-governance-retention"}},
+			{names: []string{bypassRetentionHeader}},
 		},
 		statusByCode: map[string]int{
 			"ObjectLockConfigurationNotFoundError": http.StatusNotFound,

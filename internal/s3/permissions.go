@@ -70,6 +70,14 @@ func (p *permissions) reset() {
 	*p = permissions{buckets: p.buckets[:0], allowed: p.allowed[:0]}
 }
 
+// restartChecks forgets what was allowed, and a denial that a change of the permissions has caused since.
+func (p *permissions) restartChecks() {
+	p.allowed = p.allowed[:0]
+	if errors.Is(p.err, errAccessDenied) {
+		p.err = nil
+	}
+}
+
 func (p *permissions) findBucket(name string) *checkedBucket {
 	for index := range p.buckets {
 		if p.buckets[index].name == name {
@@ -92,20 +100,21 @@ func (c *call) authorize() (err error) {
 	request := access.Request{Action: c.operation.action.SelectForVersion(versionID), Bucket: c.bucket, Key: c.key, VersionID: versionID}
 	switch c.operation.scope {
 	case scopeTarget:
-		if err = c.requirePermission(request); errors.Is(err, errAccessDenied) && request.Action == access.GetObject {
+		request.UploadStep = c.operation.getUploadStep()
+		err = c.requirePermission(request)
+		if err == nil {
+			var actions [4]access.Action
+			err = c.requireActions(request, c.listAddedActions(actions[:0]))
+		}
+		if errors.Is(err, errAccessDenied) && request.Action == access.GetObject {
 			err = c.refuseRead()
 		}
 	case scopePrefix:
 		request.IsListing, request.Prefix = true, c.getParameter("prefix")
 		err = c.requirePermission(request)
 	case scopeEntries:
-		err = c.requireInBucket(c.bucket, func(bucket *checkedBucket) bool {
-			return bucket.policy != nil || c.permissions.principal.HasGrantIn(c.bucket)
-		})
-	}
-	if err == nil && request.Action == access.PutObject && c.getHeader("x-amz-tagging") != "" {
-		request.Action, request.IsPartOfPut = access.PutObjectTagging, true
-		err = c.requirePermission(request)
+		// A refusal before the body would show whether the bucket has a policy.
+		err = c.requireInBucket(c.bucket, func(*checkedBucket) bool { return true })
 	}
 	return cmp.Or(err, c.checkExpectedOwners())
 }
@@ -117,7 +126,8 @@ func (c *call) refuseHeaders(err error) error {
 	if denial := c.authorize(); denial != nil {
 		return denial
 	}
-	if bucket := c.permissions.findBucket(c.bucket); bucket.stored.BlocksPublicACLs && slices.Contains(publicACLs, c.getHeader(cannedACLHeader)) {
+	isPublic := c.operation.scope != scopeEntries && slices.Contains(publicACLs, c.getHeader(cannedACLHeader))
+	if isPublic && c.permissions.findBucket(c.bucket).stored.BlocksPublicACLs {
 		return newError("AccessDenied", "The ACL is public, and the public access block of the bucket has BlockPublicAcls.")
 	}
 	if c.operation.action == access.PutObject {
@@ -167,7 +177,9 @@ func (c *call) isAllowed(request access.Request) bool {
 	// The evaluator's argument escapes, so it is placed behind the recorded ones, which are on the heap already.
 	p.allowed = slices.Grow(p.allowed, 1)
 	argument := &append(p.allowed, request)[len(p.allowed)]
-	return p.principal.Allows(argument, p.findBucket(request.Bucket).policy, c)
+	bucket := p.findBucket(request.Bucket)
+	argument.IsUnversioned = !bucket.stored.IsVersioned
+	return p.principal.Allows(argument, bucket.policy, c)
 }
 
 // loadPolicy sets c.permissions.err if it fails.
@@ -189,7 +201,7 @@ func (c *call) loadPolicy(bucket *checkedBucket, mustBeCurrent bool) {
 }
 
 func (c *call) replacePolicy(bucket *checkedBucket, stored object.BucketPolicy) {
-	isChanged := !bytes.Equal(stored.Text, bucket.stored.Text)
+	isChanged := !bytes.Equal(stored.Text, bucket.stored.Text) || stored.IsVersioned != bucket.stored.IsVersioned
 	if bucket.stored = stored; isChanged {
 		bucket.policy = c.server.policies.getParsed(bucket.name, stored.Text)
 		c.repeatChecks()
@@ -230,18 +242,31 @@ func (c *call) confirmPermissions() (revocationVersion uint64, err error) {
 	return c.confirmKey()
 }
 
-// getKeyListing returns the permission with which S3 reports a missing key, whether or not the caller may read it.
-func (c *call) getKeyListing() access.Request {
-	return access.Request{Action: access.ListBucket, Bucket: c.bucket, IsListing: true, Prefix: c.key}
+// reloadSourcePolicy precedes a commit, whose shard proves only the policy of the target's bucket.
+func (c *call) reloadSourcePolicy() {
+	if buckets := c.permissions.buckets; len(buckets) > 1 {
+		c.loadPolicy(&buckets[1], true)
+	}
 }
 
-func (c *call) mayRevealAbsence() bool {
-	return c.operation.action != access.GetObject || c.isAllowed(c.getKeyListing())
+// newKeyListing returns the permission with which S3 reports a missing key, whether or not the caller may read it.
+func newKeyListing(bucket, key string) access.Request {
+	return access.Request{Action: access.ListBucket, Bucket: bucket, IsListing: true, Prefix: key}
+}
+
+// mayRevealAbsence takes a NoSuchKey, which has the fields BucketName and Key only if it concerns the source of a copy.
+func (c *call) mayRevealAbsence(failure *object.Error) bool {
+	if c.operation.isCopy && slices.ContainsFunc(failure.Fields, func(field object.ErrorField) bool { return field.Name == "Key" }) {
+		source, _ := c.splitCopySource() // It was valid.
+		return c.isAllowed(newKeyListing(source.Bucket, source.Key))
+	}
+	return c.operation.action != access.GetObject || c.isAllowed(newKeyListing(c.bucket, c.key))
 }
 
 // refuseRead returns the error for a denied read. Clients probe the key of a directory before they list it, and fail on a 403.
 func (c *call) refuseRead() error {
-	if err := c.requirePermission(c.getKeyListing()); err != nil {
+	c.permissions.restartChecks()
+	if err := c.requirePermission(newKeyListing(c.bucket, c.key)); err != nil {
 		return err
 	}
 	switch err := c.checkTargetExists(); {
@@ -251,14 +276,6 @@ func (c *call) refuseRead() error {
 		return err
 	}
 	return errAccessDenied
-}
-
-// mayListMetadata reports whether a listing may show the headers and tags of an object.
-func (c *call) mayListMetadata(key, versionID string) bool {
-	_, err := c.confirmPermissions()
-	return err == nil && !slices.ContainsFunc([]access.Action{access.GetObject, access.GetObjectTagging}, func(action access.Action) bool {
-		return !c.isAllowed(access.Request{Action: action.SelectForVersion(versionID), Bucket: c.bucket, Key: key, VersionID: versionID})
-	})
 }
 
 // policyCache holds the policy that was last parsed for each bucket.

@@ -44,7 +44,9 @@ func TestEachActionAllowsAndDeniesOnlyItsOperations(t *testing.T) {
 		// alsoNeeding have another action too.
 		alsoNeeding []string
 	}{
-		{"GetObject", []string{"GetObject", "GetObjectAttributes"}, copies},
+		{"GetObject", []string{"GetObject"}, append([]string{"GetObjectAttributes"}, copies...)},
+		{"GetObjectAttributes", nil, []string{"GetObjectAttributes"}},
+		{"GetObject GetObjectAttributes", []string{"GetObject", "GetObjectAttributes"}, copies},
 		{"GetObjectVersion", []string{"HeadObject"}, nil},
 		{"PutObject", upload, copies},
 		{"DeleteObject", []string{"DeleteObject", "DeleteObjects"}, nil},
@@ -232,4 +234,37 @@ func TestDenialPrecedesTheRefusalOfAHeader(t *testing.T) {
 	require.Equal(t, "NotImplemented", server.send(request).code)
 	server.putPolicy(formatStatement("Deny", "PutObject", "lake/*", `"StringLike": {"s3:x-amz-acl": "public*"}`))
 	require.Equal(t, "AccessDenied", server.send(request).code)
+}
+
+func TestRefusalIsTheSameForABucketWithSettings(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, Config{Objects: &recordingStore{}})
+	// Only "lake" has a policy, and only the other buckets have CORS rules.
+	server.putPolicy(formatStatement("Deny", "DeleteObject", "lake/archive/*", ""))
+	for _, request := range []testRequest{
+		validRequests["DeleteObjects"], {line: "POST /lake?delete", body: "<Delete>"},
+		validRequests["PutObject"].withHeaders("origin: https://unlisted.example"),
+		{line: "OPTIONS /lake", headers: []string{"origin: https://unlisted.example", requestMethodHeader + ": PUT"}},
+	} {
+		request.key = server.createKey("read:third")
+		expected := server.send(request)
+		request.line = strings.Replace(request.line, "lake", "other", 1)
+		actual := server.send(request)
+		require.GreaterOrEqual(t, actual.status, http.StatusBadRequest)
+		require.Equal(t, []string{expected.code, expected.header.Get("Vary")}, []string{actual.code, actual.header.Get("Vary")}, request.line)
+	}
+}
+
+func TestAuditLogHasRequestsThatAreRefusedBeforeTheirOperation(t *testing.T) {
+	t.Parallel()
+	var output bytes.Buffer
+	log := audit.NewLog(&output, false)
+	server := startServer(t, Config{Objects: &recordingStore{}, Audit: log})
+	lines := []string{"PUT /lake?website", "DELETE /lake/key?versionId=", "POST /lake/key?restore"}
+	for _, line := range lines {
+		server.send(testRequest{line: line})
+	}
+	require.NoError(t, server.Shutdown(context.Background()))
+	log.Flush()
+	require.Equal(t, len(lines), strings.Count(output.String(), `"key_id":"unrestricted"`))
 }

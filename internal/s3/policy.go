@@ -59,14 +59,14 @@ func (c *call) putBucketPolicy() error {
 	if err != nil {
 		return err
 	}
-	policy, err := access.ParseBucketPolicy(text, c.bucket)
+	policy, err := access.ValidateBucketPolicy(text, c.bucket)
 	if err != nil {
 		return newError("MalformedPolicy", "Refused: %v.", err)
 	}
 	// A misspelled ID, or the name of a key, would disable a Deny.
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(policy.ListKeyIDs()))) {
 		if _, err := c.server.config.Access.Resolve(id, ""); errors.Is(err, access.ErrUnknownKey) {
-			return newError("MalformedPolicy", "The principal %q is not the ID of an access key.", id)
+			return newError("MalformedPolicy", "The policy names %q, which is not the ID of an access key.", id)
 		} else if err != nil {
 			return translateAccessError(err)
 		}

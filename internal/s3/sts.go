@@ -198,6 +198,9 @@ func (c *call) translateIdentityError(err error) error {
 }
 
 func (c *call) respondSession(request access.SessionRequest, identityElements document) error {
+	if err := c.confirmCaller(); err != nil {
+		return err
+	}
 	session, err := c.server.config.Access.IssueSession(c.principal, request)
 	switch {
 	case errors.Is(err, access.ErrInvalidPolicy):
@@ -218,12 +221,24 @@ func (c *call) respondSession(request access.SessionRequest, identityElements do
 	return c.respondSTSResult(append(result, identityElements...))
 }
 
+// confirmCaller checks the key against the revocation floor of the root shard, because STS reads no other shard.
+func (c *call) confirmCaller() error {
+	if err := c.server.config.Policies.ReadRevocationFloor(c.ctx); err != nil {
+		return err
+	}
+	_, err := c.confirmKey()
+	return err
+}
+
 func describeSession(session *access.Session) (id, arn string) {
 	name := cmp.Or(session.Names[len(session.Names)-1], session.ID)
 	return session.ParentID + ":" + name, "arn:aws:sts::" + access.AccountID + ":assumed-role/" + cmp.Or(session.Role, session.ParentID) + "/" + name
 }
 
 func (c *call) getCallerIdentity() error {
+	if err := c.confirmCaller(); err != nil {
+		return err
+	}
 	id, arn := c.principal.Key.Id, access.FormatKeyARN(c.principal.Key.Id)
 	if c.principal.Session != nil {
 		id, arn = describeSession(c.principal.Session)

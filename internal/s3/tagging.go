@@ -1,6 +1,8 @@
 package s3
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/xml"
 	"fmt"
 	"net/http"
@@ -103,10 +105,27 @@ func (c *call) putObjectTagging() error {
 
 func (c *call) deleteObjectTagging() error { return c.setObjectTags(nil, http.StatusNoContent) }
 
+// findCurrentVersion returns the zero Info if the read fails. The commit then fails too, or its response has no version ID.
+func (c *call) findCurrentVersion() object.Info {
+	output, _ := c.objects.HeadObject(c.ctx, object.GetInput{Bucket: c.bucket, Key: c.key, IgnoresCustomerKey: true})
+	return output.Info
+}
+
 func (c *call) setObjectTags(tags object.Pairs, status int) error {
-	if err := c.objects.SetObjectTags(c.ctx, c.bucket, c.key, c.getVersionID(), tags); err != nil {
+	versionID, earlierID := c.getVersionID(), ""
+	if versionID == "" && c.permissions.findBucket(c.bucket).stored.IsVersioned {
+		earlierID = c.findCurrentVersion().VersionID
+	}
+	if err := c.objects.SetObjectTags(c.ctx, c.bucket, c.key, versionID, tags); err != nil {
 		return err
 	}
-	c.addVersionHeader(versionIDHeader, c.getVersionID())
+	// The shard does not report the version that it has changed, so a read on each side of the commit shows it.
+	if versionID == "" && c.permissions.findBucket(c.bucket).stored.IsVersioned {
+		current := c.findCurrentVersion()
+		if current.VersionID == cmp.Or(earlierID, current.VersionID) && bytes.Equal(current.Tags, tags) {
+			versionID = current.VersionID
+		}
+	}
+	c.addVersionHeader(versionIDHeader, versionID)
 	return c.respond(status, nil)
 }

@@ -27,8 +27,8 @@ func init() {
 	})
 }
 
-func checkVersionParameter(selected *operation, value string) error {
-	if value == "" && selected.isWrite() {
+func checkVersionParameter(_ *operation, value string) error {
+	if value == "" {
 		return object.NewArgumentError("versionId", "", "versionId is empty; expected a version ID.")
 	}
 	return nil
@@ -68,12 +68,12 @@ func (c *call) putVersioning() error {
 	return c.respond(http.StatusOK, nil)
 }
 
-// addVersionHeader adds nothing for an empty versionID, or after a long copy has sent its headers.
+// addVersionHeader adds nothing for an empty versionID.
 func (c *call) addVersionHeader(name, versionID string) {
 	if name == versionIDHeader {
 		c.resultVersionID = versionID
 	}
-	if versionID != "" && !c.hasSentDeclaration {
+	if versionID != "" {
 		c.exchange.AddHeader(name, versionID)
 	}
 }

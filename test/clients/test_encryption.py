@@ -52,7 +52,7 @@ def test_customer_key_needs_tls_and_the_same_key(
     assert (response["SSECustomerAlgorithm"], response["Body"].read()) == ("AES256", content[5000:])
     with pytest.raises(ClientError, match="InvalidRequest"):
         client.get_object(Bucket=bucket, Key="file")
-    with pytest.raises(ClientError, match="InvalidArgument"):
+    with pytest.raises(ClientError, match="AccessDenied"):
         client.get_object(Bucket=bucket, Key="file", SSECustomerAlgorithm="AES256", SSECustomerKey="x" * 32)
     assert client.get_object_tagging(Bucket=bucket, Key="file")["TagSet"] == []
 

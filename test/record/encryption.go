@@ -47,7 +47,7 @@ func runCustomerKeyRound() {
 	customerObjects = append(customerObjects, created)
 	for _, object := range []*content{created, customerObjects[rand.IntN(len(customerObjects))]} {
 		readCustomerObject(object)
-		promiseCustomerKey.verifyStatus("a wrong key", sendCustomerRequest(chooseKind("GET HEAD"), object, masterKey, nil), 400)
+		promiseCustomerKey.verifyStatus("a wrong key", sendCustomerRequest(chooseKind("GET HEAD"), object, masterKey, nil), 403)
 		promiseCustomerKey.verifyStatus("no key", sendCustomerRequest(chooseKind("GET HEAD"), object, nil, nil), 400)
 	}
 }

@@ -24,13 +24,7 @@ type Receipt struct {
 
 // newReceipt takes the last attempt of a successful command, and the write ID that it gave to a version.
 func newReceipt(command *metadata.Command, writeID []byte, storedTime int64) Receipt {
-	switch {
-	case len(writeID) == 0 || command.Versioning == metadata.Versioning_VERSIONING_UNSPECIFIED:
-		return Receipt{StoredTime: storedTime}
-	case command.Versioning == metadata.Versioning_VERSIONING_SUSPENDED:
-		return Receipt{storedTime, metadata.NullVersionID}
-	}
-	return Receipt{storedTime, writeID}
+	return Receipt{storedTime, command.Versioning.SelectVersionID(writeID)}
 }
 
 // setVersioningFields is a part of setBucketFields.

@@ -11,6 +11,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Batching and syncing small appends](decisions/append-batching.md)
 - [Sending a written byte to each other zone once](decisions/append-relay.md)
 - [Several appends in flight on one extent](decisions/append-window.md) **(not in the product)**
+- [Making the moves end](decisions/balancing-at-rest.md)
 - [Eviction in the caches of blocks and records](decisions/block-cache.md)
 - [Blocks from leaders](decisions/blocks-from-leaders.md)
 - [Binding votes and acknowledgments to boots](decisions/boot-ids.md)
@@ -20,6 +21,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Only a shard's leader counts its usage, from two pinned states](decisions/bucket-usage.md)
 - [Downloads on saturated disks, and clients that stall](decisions/busy-disks.md)
 - [The cost of a large byte](decisions/bytes-per-byte.md)
+- [The first attempt to reach the journal decides a conditional call](decisions/call-results.md)
 - [Checking every answer at full speed](decisions/checking-answers.md)
 - [Running CI side by side](decisions/ci-runner.md)
 - [Defects of clients: which a server can prevent](decisions/client-defects.md)
@@ -40,6 +42,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Exactly-once commits without a row per write](decisions/exactly-once-sessions.md)
 - [Which zones take the four synchronous copies](decisions/extent-placement.md)
 - [Two wrong answers that need a fact from outside the cluster](decisions/facts-from-outside.md)
+- [Waiting for the fifth copy](decisions/fifth-copy.md)
 - [File descriptors](decisions/file-descriptors.md)
 - [Forced recovery excludes the absent journal stores](decisions/forced-recovery-by-exclusion.md)
 - [Forwarded bodies: one append and one entry for all gateways](decisions/forwarded-bodies.md)
@@ -65,11 +68,13 @@ Each entry records what was known when it was written: the problem, the options 
 - [Naming the objects behind a loss](decisions/naming-lost-objects.md)
 - [Spreading a new bucket](decisions/new-bucket.md)
 - [Running beside one release, and opening the disks of all](decisions/old-releases.md)
+- [One account of space](decisions/one-account-of-space.md)
 - [The admin API, the console and the config file](decisions/operator-interfaces.md)
 - [Deleting a replica needs a proof](decisions/orphan-proofs.md)
 - [Shedding overload](decisions/overload.md)
 - [Partial partitions](decisions/partial-partitions.md)
 - [The identity of a peer](decisions/peer-identity.md)
+- [Refusing statements that cannot match](decisions/policy-validation.md)
 - [Checking the promises from outside](decisions/promise-test.md)
 - [Quiescent shards, election storms and failover](decisions/quiescence.md)
 - [Read paths for 120 nodes](decisions/read-designs.md)
@@ -79,6 +84,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [One plan for a forced recovery, with ranges from the replicas](decisions/recovery-plan.md)
 - [Admitted limits of redundancy and of reports](decisions/redundancy-limits.md)
 - [A deletion proof that does not parse the file](decisions/reference-scan.md)
+- [Repair and decommission make progress without a full placement](decisions/repair-progress.md)
 - [The rate of repair](decisions/repair-rate.md)
 - [Deadlines without a timer per request](decisions/request-deadlines.md)
 - [Tables and field numbers for versioning, lifecycle, encryption and erasure coding](decisions/reserved-tables-and-fields.md)
@@ -105,11 +111,13 @@ Each entry records what was known when it was written: the problem, the options 
 - [Rollbacks that cannot be detected](decisions/undetectable-rollbacks.md)
 - [Refusing the S3 requests that are not built](decisions/unknown-s3-requests.md)
 - [An unreadable sector is damage to one file](decisions/unreadable-sectors.md)
+- [A self-copy and a restore depend on fingerprints of versions](decisions/version-fingerprints.md)
 - [Deciding a version's time in journal order](decisions/version-times.md)
 - [Versions: the newest stays where it was, and older ones share rows that never move](decisions/versioning.md)
 - [Leases that end by a change of view](decisions/views.md) **(not in the product)**
 - [Wake-ups, and the cost of a request below saturation](decisions/wake-ups.md)
 - [Widening the random fault checks](decisions/wider-fault-checks.md)
+- [The cluster map keeps each replaced master key, wrapped by its successor](decisions/wrapped-master-keys.md)
 - [Recovery after a whole zone is rolled back](decisions/zone-rollback.md)
 
 ## Measurements
@@ -173,10 +181,18 @@ Each entry records what was known when it was written: the problem, the options 
 - [Over TLS, a resumed node committed the writes of a client that had closed its connections](bugs/abandoned-write-over-tls.md)
 - [Over TLS, an abandoned DELETE with an empty chunked body was committed](bugs/abandoned-write-with-an-unused-body.md)
 - [A merged shard revived, and its new writes were deleted](bugs/absorbed-shard-revives.md)
+- [A disk showed every secret access key, also with a master key](bugs/access-secrets-in-clear-text.md)
 - [An operator's command could act on another cluster with the same token](bugs/admin-command-on-other-cluster.md)
+- [The status advised replacing the disks that had the only copies](bugs/advice-to-erase-the-only-copies.md)
 - [No alert covered a disk without inodes, or a node that had not joined](bugs/alerts-miss-inodes-and-unjoined-nodes.md)
 - [A disk under a second path made its node delete live replicas](bugs/aliased-disk-deletes-replicas.md)
+- [A node's first request after a change got an answer from the old settings](bugs/answers-from-replaced-permissions.md)
+- [Anonymous requests filled the audit log, and a sweep displaced its lines](bugs/audit-log-floods.md)
+- [The manual's backup and migration omitted keys and changes, and every check exited with 0](bugs/backup-commands-omit-keys-and-changes.md)
 - [A sector that stayed unreadable blocked the seal of an extent](bugs/bad-sector-blocks-seal.md)
+- [Under a constant load, leaders, voters and the controller moved without end](bugs/balancing-never-ends.md)
+- [The controller returned shards to a node that had handed them over as slow](bugs/balancing-refills-slow-node.md)
+- [DeleteObjects did not report that a removed version `null` was a marker](bugs/batch-omitted-a-removed-null-marker.md)
 - [A blocked log hung the cluster](bugs/blocked-log-hangs-cluster.md)
 - [A node kept a bucket of a superseded rebuild (partly open)](bugs/bucket-of-superseded-rebuild-stays-cached.md)
 - [A cancelled scrub repaired a replica without counting it](bugs/cancelled-scrub-does-not-count-a-repair.md)
@@ -192,6 +208,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [`--cluster-id` was ignored if it was blank, or if the node ran an older release](bugs/cluster-id-ignored.md)
 - [A read of the committed map missed a page](bugs/committed-map-read-misses-page.md)
 - [A seed that missed a change of addresses refused the moved members](bugs/common-seed-refuses-moved-members.md)
+- [A conditional write was applied twice](bugs/conditional-call-applied-twice.md)
 - [Concurrent conditional DeleteObjects left their outcomes in every voter's memory](bugs/conditional-delete-memory-leak.md)
 - [The console and the alerts understated faults](bugs/console-and-alerts.md)
 - [The password of the read-only console could change the cluster](bugs/console-password-changes-cluster.md)
@@ -200,6 +217,8 @@ Each entry records what was known when it was written: the problem, the options 
 - [Two kinds of copy got 503 during a rolling upgrade (one is open)](bugs/copy-503-during-upgrade.md)
 - [CopyObject's LastModified was earlier than the key's previous time](bugs/copy-result-time-goes-back.md)
 - [A copy with its own seed and seeds of the original replaces its stopped original (a limit)](bugs/copy-with-mixed-seeds-replaces-original.md)
+- [In a full cluster, a corrupt fragment was never repaired](bugs/corrupt-fragment-on-a-full-disk.md)
+- [Checksums of SSE-C plaintext were returned without the key](bugs/customer-key-checksums.md)
 - [A seal took referenced, damaged batches for a torn write](bugs/damaged-first-batch-seals-empty.md)
 - [A date with a zone name such as `CET` was read as UTC](bugs/date-zone-read-as-utc.md)
 - [A dead extent with a lost header repeated the scan of all records](bugs/dead-extent-repeats-reference-scan.md)
@@ -208,6 +227,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A decommission removed the nodes with the only copies of objects](bugs/decommission-drops-last-copy.md)
 - [A node that decommissioned itself reported an outage](bugs/decommission-false-failure.md)
 - [A decommission removed a node that was becoming a voter](bugs/decommission-leaves-voter.md)
+- [A decommission waited without end, and gave no reason](bugs/decommission-never-ends.md)
 - [A disk without free inodes blocked the decommission of any node](bugs/decommission-waits-for-inode.md)
 - [A decommission waited for an extent that a live writer had abandoned](bugs/decommission-waits-for-live-writer.md)
 - [A decommission waited for ever where it should have been refused](bugs/decommission-waits-for-unverified-copy.md)
@@ -223,6 +243,8 @@ Each entry records what was known when it was written: the problem, the options 
 - [A returning node deleted bytes before it had found its divergence](bugs/deletion-before-divergence-is-found.md)
 - [A deletion hold stopped rebalancing in the simulation](bugs/deletion-hold-stops-simulated-growth.md)
 - [A deletion that overlapped a rebuild escaped the record check](bugs/deletion-overlaps-a-rebuild.md)
+- [Deletions filled an encoded cluster, and writes did not resume](bugs/deletions-expand-encoded-data.md)
+- [A stored `Deny` denied nothing](bugs/deny-that-never-matches.md)
 - [A node refused the documented minimum of descriptors](bugs/descriptor-limit-off-by-one.md)
 - [`tyto dev` could not reopen its directory after a decommission](bugs/dev-cannot-reopen.md)
 - [A disk without free inodes kept the cluster unhealthy](bugs/disk-without-inodes-stays-unhealthy.md)
@@ -236,10 +258,13 @@ Each entry records what was known when it was written: the problem, the options 
 - [Upper case in `--domain` sent virtual-hosted requests to another bucket](bugs/domain-case-wrong-bucket.md)
 - [A node that was downgraded as the last one upgraded could receive new commands](bugs/downgrade-during-last-upgrade.md)
 - [A download kept a stopping node running](bugs/download-delays-shutdown.md)
+- [A serving node skipped its drain, and a restarted one could stay unready](bugs/drain-skipped-without-leader.md)
 - [DuckDB reads files twice after an interrupted listing](bugs/duckdb-cut-listing-double-counts.md)
 - [A write with an empty condition was unconditional](bugs/empty-if-match-unconditional.md)
 - [Seeds that had all lost their disks never rejoined](bugs/empty-seeds-never-rejoin.md)
 - [The epoch never advanced while every controller was under ten minutes old](bugs/epoch-stalls-during-restarts.md)
+- [Compaction and encoding could both claim one extent](bugs/extent-claimed-twice.md)
+- [On disks of a few GB, a full cluster could not compact](bugs/extents-exceed-the-reserves-of-small-disks.md)
 - [`mc mv` deleted the sources of copies that had failed](bugs/failed-copy-deletes-move-source.md)
 - [Extents with lost data kept a full cluster from freeing space](bugs/failing-evacuations-starve-others.md)
 - [`tyto fault restart` returned before the nodes had opened their disks](bugs/fault-restart-returns-early.md)
@@ -259,18 +284,24 @@ Each entry records what was known when it was written: the problem, the options 
 - [Status was healthy while restored nodes lacked their copies of an open extent](bugs/healthy-with-rolled-back-open-extent.md)
 - [Two histories with equal terms passed as one](bugs/histories-with-equal-terms.md)
 - [A linearizability check that timed out](bugs/history-check-timeout.md)
+- [Idle shards merged all at once](bugs/idle-shards-merge-at-once.md)
+- [An idle upload was deleted after 7 days, although its rule and `x-amz-abort-date` promised 30](bugs/idle-upload-aborted-despite-rule.md)
 - [Two independent rebuilds both acknowledged writes](bugs/independent-rebuilds-both-serve.md)
 - [`tyto inspect` exited with 0 for an object without an intact replica](bugs/inspect-exits-0-without-intact-replica.md)
+- [An `If-Match` that is no ETag matched a delete marker](bugs/invalid-etag-matched-a-delete-marker.md)
 - [An isolated node stayed ready](bugs/isolated-node-stays-ready.md)
 - [An isolated node suggested `tyto recover`](bugs/isolated-node-suggests-recover.md)
 - [Concurrent listings of long keys took memory past its bound](bugs/large-listings-memory.md)
 - [A test of repair freed the disks during a copy](bugs/last-batch-test-races-with-repair.md)
 - [A leader whose disk turned slow during a split or a merge stayed](bugs/leader-slows-after-range-change-sync.md)
+- [A lifecycle rule with neither a filter nor a prefix emptied the bucket](bugs/lifecycle-rule-without-filter.md)
 - [Every listing of a deleted prefix scanned its tombstones again](bugs/listing-deleted-keys.md)
 - [A listing page that crossed hundreds of shards got 503 on every retry](bugs/listing-many-shards.md)
 - [/livez did not answer while a disk was stalled at the start](bugs/livez-silent-during-stalled-disk.md)
 - [Many rows with long keys stalled a shard](bugs/long-keys-stall-a-shard.md)
+- [After a node lost a disk in a crash, deleted bytes stayed for seven days](bugs/lost-disk-keeps-deleted-bytes.md)
 - [An extent on five failed disks was neither reported as lost nor reclaimed](bugs/lost-extent-never-cleared.md)
+- [`tyto lost` omitted a copy onto itself that only diverged nodes held](bugs/lost-omitted-diverged-attributes.md)
 - [Status was healthy and `tyto scrub` exited with 0 after the loss of a crashed writer's extent](bugs/lost-open-extent-not-reported.md)
 - [After a restore, one lost object kept the moved objects of its extent unreadable](bugs/lost-tail-blocks-recovery-of-moved-objects.md)
 - [After the loss of a zone and a disk, extents stayed open and decommissions never ended](bugs/lost-zone-cannot-be-decommissioned.md)
@@ -284,12 +315,14 @@ Each entry records what was known when it was written: the problem, the options 
 - [`mc mirror -a` dropped the tags of objects that it copied out of Tyto](bugs/mc-mirror-drops-tags.md)
 - [An extent with a misleading sample could wait for its measurement for ever](bugs/measurements-starve.md)
 - [After a merge, a key's only version could fail a condition on its own date](bugs/merge-raises-tombstone-floor.md)
+- [One SSE-C object failed a listing with metadata, and ended `mc mirror` with exit code 0](bugs/metadata-listing-fails-on-sse-c-object.md)
 - [A voter that missed 18 generations of splits could not complete a majority](bugs/missed-ancestor-splits.md)
 - [New shards stopped when a second zone failed just after the first returned](bugs/missed-split-then-second-zone.md)
 - [A node without its diverged store deleted the bytes of that history](bugs/missing-store-hides-divergence.md)
 - [After a restore, objects stayed unreadable although their bytes existed](bugs/mostly-live-source-of-lost-move.md)
 - [A moved journal store lost its marker](bugs/moved-store-loses-marker.md)
 - [A disk could lie in a directory that its node deletes](bugs/nested-disk.md)
+- [Writes got 503 in a split or a failover, because their new session counted as evicted](bugs/new-sessions-expire.md)
 - [A cluster without free inodes answered PUT with 503](bugs/no-inodes-gives-503.md)
 - [Objects that only the excluded side had moved gave 500 after the rejoin](bugs/object-moved-by-excluded-side.md)
 - [A former leader deleted an extent that a download had pinned](bugs/old-leader-deletes-pinned-extent.md)
@@ -299,17 +332,21 @@ Each entry records what was known when it was written: the problem, the options 
 - [One returning node of a later rebuild stopped every shard, and nothing named it](bugs/one-returning-node-stops-cluster.md)
 - [The clocks of one zone that were behind made correct nodes date objects in the past](bugs/one-slow-zone-dates-objects.md)
 - [Status stayed healthy after a replica of an open extent was deleted](bugs/open-replica-lost-under-running-node.md)
+- [Operations needed fewer actions than in S3](bugs/operations-lacked-actions.md)
 - [512 ordinary generations resemble a rebuild](bugs/ordinary-generations-resemble-rebuild.md)
 - [A majority of an outdated map kept a revoked key](bugs/outdated-majority-keeps-revoked-key.md)
 - [A reference scan that preceded a rebuild justified a deletion](bugs/outdated-scan-deletes-referenced-extent.md)
 - [Overload gave `ServiceUnavailable` on a node with too little CPU](bugs/overload-with-too-little-cpu.md)
 - [A measurement of truncated replicas hid a lost move](bugs/partial-measurement-hides-lost-move.md)
 - [Listings stayed stale after a rebuild of a shard that the absent nodes had merged](bugs/partial-rebuild-lists-stale-keys.md)
+- [A link delay that had ended made the next failover take 4.7 s](bugs/past-link-delay-slows-failover.md)
 - [A pause extended an election deadline that had already been renewed](bugs/pause-extends-a-renewed-deadline.md)
 - [A paused gateway answered uploads with RequestTimeout](bugs/paused-gateway-times-out-uploads.md)
+- [A completion and a large self-copy committed plaintext under a default encryption](bugs/plaintext-upload-completes-under-default.md)
 - [A header that a presigned URL repeats in its query counted twice, or was refused](bugs/presigned-header-doubled.md)
 - [A payload hash in a presigned URL was ignored in most spellings](bugs/presigned-payload-hash-ignored.md)
 - [A queued mark outlived the discard of its marker](bugs/queued-restored-mark.md)
+- [A slow node kept its quiescent shards, and the p99 stayed at 105 ms](bugs/quiescent-slow-leader-stays.md)
 - [A raised generation made a voter delete the writes that a rollback had lost](bugs/raised-generation-deletes-newer-replica.md)
 - [Reads never used the copies that had replaced failed disks](bugs/read-ignores-rebuilt-copies.md)
 - [A further rebuild adopted the access keys of a superseded one](bugs/rebuild-adopts-superseded-map.md)
@@ -331,20 +368,30 @@ Each entry records what was known when it was written: the problem, the options 
 - [After a restore, a moved object stayed unreadable although its source was intact](bugs/reference-scan-hides-lost-relocation.md)
 - [A reference scan started over after each restart](bugs/reference-scan-restart.md)
 - [A refused recovery named no store to set aside](bugs/refusal-names-no-diverged-store.md)
+- [A refusal showed that a bucket exists](bugs/refusal-reveals-bucket-existence.md)
+- [A decommissioned gateway committed uploads](bugs/removed-gateway-commits.md)
 - [A repair of 2 s was estimated at 52,786,892 s](bugs/repair-estimate.md)
 - [Repair retried a destination that refused writes, and chose no other](bugs/repair-retries-failing-destination.md)
+- [The repair of an extent stopped for good once its row had many entries](bugs/repair-stops-at-a-limit-of-entries.md)
 - [A repeated completion was not verified](bugs/repeated-completion-unverified.md)
 - [Repeated deletions of one key stopped every write to its shard](bugs/repeated-delete-stalls-shard.md)
 - [The procedure that keeps the returning history failed after a store was replaced](bugs/replaced-store-defeats-returning-history.md)
+- [Responses lacked version IDs, or had headers that clients cannot parse](bugs/responses-lacked-version-ids.md)
 - [A restart during a split stopped the new shard while a zone was down](bugs/restart-during-split-stops-new-shard.md)
 - [The polls of 1,500 recovering shards kept them from recovering](bugs/restart-poll-storm.md)
 - [A node used access keys of any age](bugs/restarted-node-accepts-revoked-key.md)
+- [`tyto restore` missed differences, and failed under a policy that requires encryption](bugs/restore-compared-too-little.md)
+- [`tyto restore` removed versions, or replaced concurrent writes, and exited with 0](bugs/restore-ignored-concurrent-changes.md)
 - [A rollback of more than 64 epochs could stop all writes](bugs/restore-reuses-epochs.md)
 - [After a restore, one newer journal made the cluster delete intact objects](bugs/restore-with-a-newer-node-deletes-objects.md)
 - [A restored copy of a cluster merged with its original](bugs/restored-copy-joins-original.md)
 - [After a restore, a newer saved map kept voters that the shards had lost](bugs/restored-map-keeps-lost-voters.md)
 - [A restore of disks of b42705b was briefly healthy, and an old gateway prevented the record check](bugs/restored-old-release-is-briefly-healthy.md)
 - [The status said "unrecoverable" for an extent whose nodes were only down](bugs/restored-row-unrecoverable-while-nodes-are-down.md)
+- [After a restore, the status reported a loss for the whole snapshot window](bugs/retained-extent-reports-false-loss.md)
+- [Retiring a master key as the manual said lost objects, and nothing reported it](bugs/retired-master-key-loses-objects.md)
+- [Retries got 503 on a healthy cluster, or an incomplete result](bugs/retry-got-503-or-an-incomplete-result.md)
+- [A retry had another request ID than its first attempt, or none](bugs/retry-had-another-request-id.md)
 - [A node that was cut off from the controller kept serving a revoked key](bugs/revoked-key-works-on-cut-off-node.md)
 - [The holders of a recent write discarded it after a rollback](bugs/rollback-drops-recent-write-silently.md)
 - [Two rolled-back nodes and a paused zone lost a write](bugs/rollback-of-two-nodes-with-zone-paused.md)
@@ -352,6 +399,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A split that a rollback had lost stayed in the map](bugs/rolled-back-split-stays-in-map.md)
 - [A split that a rollback had lost stayed in the routes](bugs/rolled-back-split-stays-in-routes.md)
 - [A gateway that ran through a restore wrote into a bucket that no longer existed](bugs/running-gateway-after-restore.md)
+- [An s3fs `glob` still omitted files, and `mc ilm` got 501](bugs/s3fs-glob-and-mc-ilm.md)
 - [A glob of s3fs omits directories whose listing fails](bugs/s3fs-glob-omits-failed-listing.md)
 - [A recursive `mv` of s3fs raises `FileNotFoundError`](bugs/s3fs-recursive-move-fails.md)
 - [`s5cmd sync --delete` empties its destination after a failed listing](bugs/s5cmd-sync-deletes-after-failed-listing.md)
@@ -361,6 +409,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A scrub counted a correctly refused deletion as a failure](bugs/scrub-fails-on-a-relisted-replica.md)
 - [A scrub counted a failed deletion of an orphan as skipped](bugs/scrub-hides-a-failed-deletion.md)
 - [A scrub did not count damage behind a read that timed out](bugs/scrub-misses-damage-behind-timeout.md)
+- [A seal kept a torn write, and the status reported lost data for good](bugs/seal-keeps-torn-write-after-live-frame.md)
 - [The seal of a destination made its evacuated source live again](bugs/seal-restores-evacuated-extent.md)
 - [No extent could be sealed on disks without free inodes](bugs/seal-waits-for-inode.md)
 - [A crashed writer's extent exhausted the reserves of small, full disks](bugs/sealed-extent-exhausts-reserves.md)
@@ -368,8 +417,11 @@ Each entry records what was known when it was written: the problem, the options 
 - [A second rebuild overwrote the committed writes of the first](bugs/second-rebuild-overwrites-first.md)
 - [A second restore erased a detected rollback](bugs/second-restore-erases-rollback.md)
 - [A metadata self-copy got 503 while its key was overwritten](bugs/self-copy-503.md)
+- [A copy onto itself committed plaintext after PutBucketEncryption had returned](bugs/self-copy-committed-plaintext-under-a-default.md)
+- [A copy of the noncurrent version `null` onto its key reverted a concurrent write](bugs/self-copy-of-a-noncurrent-version-ignored-changes.md)
 - [A self-copy with a checksum algorithm reverted an acknowledged write](bugs/self-copy-reverts-write.md)
 - [After two concurrent rebuilds, a key that both groups had written gave 404](bugs/shards-keep-different-rebuilds.md)
+- [Encoded extents stayed under-replicated once disks came to share a device](bugs/shared-devices-leave-a-code-too-wide.md)
 - [SIGHUP killed a node](bugs/sighup-kills-node.md)
 - [`Transfer-Encoding` lifted a signed `Content-Length`](bugs/signed-length-ignored.md)
 - [An unsigned `If-Range` lifted a signed `Range`](bugs/signed-range-ignored.md)
@@ -377,20 +429,25 @@ Each entry records what was known when it was written: the problem, the options 
 - [At a high request rate, one shard without a majority blocked a node's other shards](bugs/silent-shard-fills-admission.md)
 - [A leader with a slow disk stopped its shard during a split or a merge](bugs/slow-leader-during-split.md)
 - [A leader with a round trip just over 700 ms kept its shard](bugs/slow-leader-never-hands-over.md)
+- [A follower with a slow disk became the leader while it applied splits, and its keys got 503 for up to 25 s](bugs/slow-successor-applies-split.md)
 - [One slow upload kept other clients' dead bytes on disk for as long as it lasted](bugs/slow-upload-blocks-reclamation.md)
 - [A burst of listings that returned one key each got SlowDown](bugs/small-listings-refused.md)
+- [Overwrites got 507 while live data used an eighth of the disks](bugs/snapshot-window-fills-small-disks.md)
 - [A shard with one voter elected no leader after that voter restarted](bugs/sole-voter-never-restarts.md)
 - [A shard that a superseded majority split off after a merge kept its leader](bugs/split-after-superseded-merge-serves.md)
 - [A shard that was split off a superseded rebuild kept serving](bugs/split-of-superseded-rebuild-serves.md)
 - [A shard that the winning rebuild had split off got no further voters](bugs/split-shard-waits-for-diverged-node.md)
+- [The holder of a presigned PUT could drop signed tags](bugs/split-signed-header.md)
 - [A saved lineage outlived a restore and caused a false divergence](bugs/stale-lineage-reports-false-divergence.md)
 - [A blocked statfs call stopped a node's heartbeats](bugs/stalled-journal-disk-stops-heartbeats.md)
 - [A leader whose disk stalled during a split kept the shard](bugs/stalled-leader-during-split.md)
 - [Fenced standbys outnumber a write's attempts](bugs/standbys-outnumber-attempts.md)
 - [The status did not show an unfinished upgrade](bugs/status-hides-unfinished-upgrade.md)
 - [Status omitted a failed journal disk](bugs/status-omits-failed-journal-disk.md)
+- [The status reported a leader's move as an outage, and partial sums as totals](bugs/status-reports-leader-move-as-outage.md)
 - [A node with a stopped clock accepts a revoked key (open)](bugs/stopped-clock-keeps-revoked-key.md)
 - [A node with a stopped clock reported a new key as unknown](bugs/stopped-clock-reports-new-key-unknown.md)
+- [A gateway with stopped clocks wrote plaintext after PutBucketEncryption](bugs/stopped-clock-writes-plaintext-under-default.md)
 - [Four stores that return to their markers hide a write](bugs/stores-restored-with-their-markers.md)
 - [A superseded rebuild served again while the winner was down](bugs/superseded-rebuild-resumes.md)
 - [DeleteObjects with a reference to a surrogate deleted another key](bugs/surrogate-reference-deletes-other-key.md)
@@ -414,6 +471,8 @@ Each entry records what was known when it was written: the problem, the options 
 - [An upgrade from b35770d stayed unhealthy if the cluster was ever rebuilt](bugs/upgrade-after-recover-stays-unhealthy.md)
 - [An upgrade during the divergence procedure forgot the divergence](bugs/upgrade-forgets-divergence.md)
 - [The clean-up of multipart uploads made every voter panic at every start](bugs/upload-cleanup-crash-loop.md)
+- [A burst of calls was verified with a key that the issuer had withdrawn](bugs/withdrawn-issuer-key.md)
 - [The witnessed clock could overflow](bugs/witness-clock-overflow.md)
 - [A gateway repeated a refused PUT into the same fenced extent](bugs/writer-retries-fenced-extent.md)
 - [One restart stopped a shard that had five voters left](bugs/zone-and-journal-disk-then-restart.md)
+- [A gateway's crash, a zone and two disks lost an acknowledged object](bugs/zone-and-two-disks-lose-recent-put.md)

@@ -18,8 +18,12 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// maxDeferredCandidates bounds the candidates that a pass collects before it calls startDeferred.
-const maxDeferredCandidates = 256
+const (
+	// maxDeferredCandidates bounds the candidates that a pass collects before it calls startDeferred.
+	maxDeferredCandidates = 256
+	// nearlyFullMarginFactor is the space above the reserve, as a multiple of it, below which a disk isNearlyFull.
+	nearlyFullMarginFactor = 2
+)
 
 // errSpaceTaken is the refusal of an exclusive evacuation that has copied nothing.
 var errSpaceTaken = errors.New("the space for the evacuation was used while it was queued")
@@ -55,6 +59,12 @@ type candidate struct {
 	isRewrite bool
 	// isMerge means that the extent is rewritten for its encoding. With isLocal the leader does that, so that several go into one.
 	isMerge, isLocal bool
+}
+
+// isNearlyFull has a margin, because the deletion of one short extent ends the state DISK_STATE_FULL, and the next writes restore it.
+func isNearlyFull(entry *topology.Disk) bool {
+	hasMargin := extent.HasSpace(entry, nearlyFullMarginFactor*disk.GetReserve(entry.TotalBytes), disk.GetReserve)
+	return entry.State == topology.DiskState_DISK_STATE_FULL || entry.State != topology.DiskState_DISK_STATE_FAILED && !hasMargin
 }
 
 // getMinAvailableBytes returns the space that evacuations with effect leave on a disk.
@@ -101,16 +111,19 @@ func (s *Service) getCapacity(effect spaceEffect, usesReserve bool) int64 {
 	return int64(capacities[len(capacities)-zoneCount])
 }
 
-// countShares returns the number of parts into which the leaders divide a capacity. While the extent table has few
-// shards, they together take half of it.
-func (s *Service) countShares() int64 {
+// countShares returns the number of parts into which the leaders divide the capacity for effect. While the extent table has
+// few shards, the evacuations that do not free space at once together take half of it.
+func (s *Service) countShares(effect spaceEffect) int64 {
 	snapshot, shardCount := s.config.View.Snapshot(), 0
 	for _, shard := range snapshot.Shards {
 		if !keys.GetExtentSpan().Intersect(routing.GetSpan(shard)).IsEmpty() {
 			shardCount++
 		}
 	}
-	return int64(min(len(snapshot.Nodes), cmp.Or(2*shardCount, math.MaxInt)))
+	if effect != effectFrees {
+		shardCount *= 2
+	}
+	return int64(min(len(snapshot.Nodes), cmp.Or(shardCount, math.MaxInt)))
 }
 
 // getRequiredBytes returns the live bytes of next and of this node's earlier evacuations that count against it.
@@ -120,7 +133,7 @@ func (s *Service) getRequiredBytes(next candidate) int64 {
 
 // fitsShare reports whether getRequiredBytes fit in this node's share of the capacity.
 func (s *Service) fitsShare(next candidate, usesReserve bool) bool {
-	return next.liveBytes == 0 || s.getRequiredBytes(next) <= s.getCapacity(next.effect, usesReserve)/s.countShares()
+	return next.liveBytes == 0 || s.getRequiredBytes(next) <= s.getCapacity(next.effect, usesReserve)/s.countShares(next.effect)
 }
 
 // admitBytes counts next against the budget. The caller calls endEvacuation when the worker has succeeded or failed, and

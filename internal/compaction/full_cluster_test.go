@@ -109,6 +109,19 @@ func TestExtentsOnSmallDisksFitInTheReserves(t *testing.T) {
 	})
 }
 
+func TestNearlyFullClusterKeepsTheLowerThreshold(t *testing.T) {
+	t.Parallel()
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		id := f.writeExtent("key", 3, 2)
+		f.setAvailableBytes(4 * testReserve)
+		f.startCompaction()
+		time.Sleep(5 * testInterval)
+		require.True(t, f.hasRow(id))
+		f.setAvailableBytes(2 * testReserve)
+		f.waitUntilReclaimed(id)
+	})
+}
+
 func TestEvacuationThatCannotFinishDoesNotStart(t *testing.T) {
 	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {

@@ -18,7 +18,7 @@ import (
 
 const (
 	// An extent is evacuated when this share of its bytes is dead. At share d, each reclaimed byte
-	// costs (1-d)/d copied bytes. The lower threshold applies while any disk is full.
+	// costs (1-d)/d copied bytes. The lower threshold applies while any disk isNearlyFull.
 	minDeadShare         = 0.6
 	minDeadShareWhenFull = 0.2
 
@@ -178,7 +178,7 @@ func (s *Service) mayGrow(row *extent.Row) bool {
 
 func (s *Service) getThreshold() float64 {
 	for _, node := range s.config.View.Snapshot().Nodes {
-		if slices.ContainsFunc(node.Disks, func(disk *topology.Disk) bool { return disk.State == topology.DiskState_DISK_STATE_FULL }) {
+		if slices.ContainsFunc(node.Disks, isNearlyFull) {
 			return minDeadShareWhenFull
 		}
 	}

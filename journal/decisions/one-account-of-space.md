@@ -43,6 +43,10 @@ The credit leaves clients at most R/8, which bounds how far they can add to a re
   the cluster above had 41% to 127% of R. An expansion that needed a placement above 1/2 R could then have waited for ever. It now needs one above 1/4 R, since the deletion of its source makes room for its fragments.
 - **That one floor serves every fragment.** With 5/8 R for all, the same fill stopped at 606 MiB: two disks of one zone reached it, and nothing more was encoded. A disk with a replica of the extent gains
   from its encoding, so it may go deeper.
+- **That the lower threshold of garbage can end with the last full disk.** With short extents and the credit, that was after a few evacuations. In one of three runs of an older script, compaction
+  stopped with 90 MiB free on nine disks, of which 46 were reserves. The threshold of 20% now lasts until every disk has 3 R (`TestNearlyFullClusterKeepsTheLowerThreshold`).
+- **That short extents cost no speed.** In that script an extent then had 2.5 MiB instead of 6, and still exceeded a share of a quarter, so one ran every 12 s. One of three runs freed 27 MiB in two minutes.
+  Evacuations that free space now divide the whole capacity among the leaders.
 - **That the estimate suffices without an encoding.** Only the extents whose samples overstate the garbage would start, and each would take space. They are measured first.
 
 ## What remains

@@ -222,6 +222,43 @@ func TestPausesOfASkewedLoadMoveNothing(t *testing.T) {
 	})
 }
 
+// splitShards makes count idle shards, from firstIndex, the parts of one split.
+func (l *closedLoop) splitShards(firstIndex, count int) []*topology.Shard {
+	parts := l.clusterMap.Shards[firstIndex:][:count]
+	for _, part := range parts {
+		part.Voters, part.EndKey = slices.Clone(parts[0].Voters), append(slices.Clone(part.EndKey), 0)
+		l.leaders[part.Id] = l.leaders[parts[0].Id]
+	}
+	return parts
+}
+
+func TestSuccessiveBucketsLeaveNoMoveForTheEndOfTheLoad(t *testing.T) {
+	runClosedLoop(t, func(t *testing.T, loop *closedLoop) {
+		partCount := len(loop.clusterMap.Shards)/3 - 1
+		var parts []*topology.Shard
+		setLoads := func(minLoad, maxLoad float64) {
+			clear(loop.loads)
+			for _, part := range parts {
+				loop.loads[part.Id] = minLoad + (maxLoad-minLoad)*loop.random.Float64()
+			}
+		}
+		for bucket, planCount := range []int{20, 20, 4} {
+			parts = loop.splitShards(int(firstObjectShard)-1+bucket*partCount, partCount)
+			setLoads(600, 1800)
+			loop.runPlans(planCount)
+		}
+		setLoads(100, 1000)
+		moveCounts := []int{loop.runPlans(plansPerMinute), loop.runPlans(plansPerMinute)}
+		setLoads(100, 1500)
+		moveCounts = append(moveCounts, loop.runPlans(4))
+		clear(loop.loads)
+		moveCounts = append(moveCounts, loop.runPlans(4), loop.runPlans(plansPerMinute))
+		t.Log("moves in two minutes of load, in a read-back, in 5 s and in a minute without load:", moveCounts)
+		require.Less(t, moveCounts[1], 10, "one shard whose load is at the limit may become hot late")
+		require.Zero(t, moveCounts[4])
+	})
+}
+
 func TestChangesOfTheControllerMoveLittle(t *testing.T) {
 	runClosedLoop(t, func(t *testing.T, loop *closedLoop) {
 		loop.loadShards(len(loop.clusterMap.Nodes)/3, 2000)
@@ -283,10 +320,8 @@ func TestEmptyNodeFillsGraduallyAndMoreSlowlyUnderLoad(t *testing.T) {
 func TestPartsOfANewBucketSpreadInThreePlans(t *testing.T) {
 	runClosedLoop(t, func(t *testing.T, loop *closedLoop) {
 		const partLoad = 4500
-		parts := loop.clusterMap.Shards[firstObjectShard-1:][:len(loop.clusterMap.Nodes)/5]
-		for _, part := range parts {
-			part.Voters, part.EndKey = slices.Clone(parts[0].Voters), append(slices.Clone(part.EndKey), 0)
-			loop.leaders[part.Id], loop.loads[part.Id] = loop.leaders[parts[0].Id], partLoad
+		for _, part := range loop.splitShards(int(firstObjectShard)-1, len(loop.clusterMap.Nodes)/5) {
+			loop.loads[part.Id] = partLoad
 		}
 		loop.runPlans(3)
 		require.EqualValues(t, partLoad, loop.getBusiestLeaderLoad())

@@ -69,8 +69,8 @@ type shardLoad struct {
 	// age counts the plans since the load changed. wasHot is true if the range has ever been hot.
 	age    int
 	wasHot bool
-	// lastLoad is LedShard.lastLoad.
-	lastLoad float64
+	// peakLoad is LedShard.peakLoad.
+	peakLoad float64
 }
 
 func (e *loadEstimates) isUnderLoad() bool { return e.currentLoad >= minHotLoad }
@@ -105,11 +105,11 @@ func (e *loadEstimates) updateLoads(shards []LedShard, directory []*topology.Sha
 		// The estimates fall one by one after a load has ended, which must move nothing.
 		isHot := estimate.value >= hotLoad && sample >= estimate.value/2
 		estimate.age++
-		estimate.lastLoad = cmp.Or(estimate.value, estimate.lastLoad)
+		estimate.peakLoad = max(estimate.value, estimate.peakLoad)
 		estimate.wasHot = estimate.wasHot || isHot
 		e.shards[descriptor.Id] = estimate
 		e.currentLoad += sample
-		shards[index].load, shards[index].lastLoad, shards[index].isHot = estimate.value, estimate.lastLoad, isHot
+		shards[index].load, shards[index].peakLoad, shards[index].isHot = estimate.value, estimate.peakLoad, isHot
 		shards[index].isSettled = estimate.wasHot && (!isHot || estimate.age > settlePlanCount)
 	}
 	e.clusterLoad = max(e.currentLoad, e.clusterLoad*clusterLoadDecay)

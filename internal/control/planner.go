@@ -32,8 +32,8 @@ type LedShard struct {
 	Leader topology.NodeID
 	// load is the filtered ShardReport.Load.
 	load float64
-	// lastLoad is the last value of load other than 0.
-	lastLoad float64
+	// peakLoad is the highest value that load has had.
+	peakLoad float64
 	// isHot is true if that load is worth a move.
 	isHot bool
 	// isSettled is true if the shard has been placed for its load, which has since been constant or has ended.
@@ -112,7 +112,7 @@ func (p *planner) sumWeights() {
 		if !reportedShards[listed.Id] { // An election must not make the voters appear uneven.
 			estimate := p.unreportedLoads[listed.Id]
 			for _, voter := range listed.Voters {
-				p.voters.addShard(topology.GetStoreNode(voter), LedShard{load: estimate.value, lastLoad: estimate.lastLoad}, 1)
+				p.voters.addShard(topology.GetStoreNode(voter), LedShard{load: estimate.value, peakLoad: estimate.peakLoad}, 1)
 			}
 		}
 	}

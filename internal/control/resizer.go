@@ -278,7 +278,7 @@ func (a *Agent) admitResize(ctx context.Context, replica *journal.Replica, histo
 	if !decision.isMergeAttempt {
 		return a.client.requestResize(ctx, max(1, len(decision.splitKeys))+1)
 	}
-	if time.Now().Before(a.nextMergeRequest) {
+	if time.Now().Before(a.nextMergeRequest) || !hasLedLeftNeighbor(a.config.View, replica.Shard()) {
 		return false
 	}
 	if replica.CheckMerge(config.MergeBytes) != nil {
@@ -290,6 +290,14 @@ func (a *Agent) admitResize(ctx context.Context, replica *journal.Replica, histo
 		a.nextMergeRequest = time.Now().Add(config.Interval / 2)
 	}
 	return isAdmitted
+}
+
+// hasLedLeftNeighbor reports whether the shard that would absorb shard has a leader. A merge cannot be aborted, and its keys
+// are unavailable until then.
+func hasLedLeftNeighbor(view *topology.View, shard *topology.Shard) bool {
+	directory := view.Snapshot().Shards
+	index, _ := findOverlap(directory, shard)
+	return index > 0 && bytes.Equal(directory[index-1].EndKey, shard.StartKey) && view.GetLeaderHint(directory[index-1].Id) != 0
 }
 
 func (a *Agent) executeResize(ctx context.Context, replica *journal.Replica, decision resize, config ResizeConfig) {

@@ -175,3 +175,12 @@ func TestHotShardSplitsWhileFollowersLag(t *testing.T) {
 	f.plan(makeHotLoad(0, 1))
 	require.Equal(t, resize{splitKeys: makeKeys("0050")}, f.plan(makeHotLoad(0, 1)))
 }
+
+func TestMergeWaitsForALeaderOfTheLeftNeighbor(t *testing.T) {
+	clusterMap := newResizeFixture(t).snapshot.Map
+	view, left, right := topology.NewView(1, clusterMap), clusterMap.Shards[3], clusterMap.Shards[4]
+	for leader, expected := range map[topology.NodeID]bool{0: false, 2: true} {
+		view.SetLiveness(&topology.Liveness{Leaders: map[topology.ShardID]topology.NodeID{left.Id: leader, right.Id: 1}})
+		require.Equal(t, expected, hasLedLeftNeighbor(view, right))
+	}
+}

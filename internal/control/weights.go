@@ -15,6 +15,8 @@ const (
 	// Balancing stops at that limit, which the next small change would cross again. So a settled shard needs settledMargin
 	// more, unless it is a hot leader: two equal ones on one node must part.
 	settledMargin = 1
+	// The move of a hot leader must gain the least hot load. That of a voter costs a snapshot, and must gain voterGainFactor times as much.
+	voterGainFactor = 2
 	// Counts may also differ by countTolerance of their mean.
 	countTolerance = 1.0 / 8
 	// A hot shard leaves only a node whose load exceeds the mean by excessFactor, unless a node has under deficitFactor of the mean.
@@ -32,8 +34,8 @@ type weight struct {
 	load, count float64
 	// coldLoad is the part of load that is not of hot shards.
 	coldLoad float64
-	// lastLoad is the sum of LedShard.lastLoad.
-	lastLoad float64
+	// peakLoad is the sum of LedShard.peakLoad.
+	peakLoad float64
 }
 
 // selectMeasure returns the part of w that a move of shard levels, and the other part.
@@ -60,7 +62,7 @@ func (r roleWeights) getWeight(node topology.NodeID, shard LedShard) float64 {
 func (r roleWeights) addShard(node topology.NodeID, shard LedShard, count float64) {
 	total := r[node]
 	total.load += count * shard.load
-	total.lastLoad += count * shard.lastLoad
+	total.peakLoad += count * shard.peakLoad
 	total.count += count
 	if !shard.isHot {
 		total.coldLoad += count * shard.load
@@ -89,9 +91,9 @@ func (r roleWeights) isBetterTarget(source, left, right topology.NodeID, shard L
 }
 
 // worsensLoads reports whether moving the cold shard from source to target would make their loads less even. It compares
-// the last loads, or each pause of the clients would undo the moves of the hot shards.
+// the peak loads, or each pause of the clients would undo the moves of the hot shards.
 func (r roleWeights) worsensLoads(source, target topology.NodeID, shard LedShard) bool {
-	return !shard.isHot && shard.lastLoad > 0 && r[target].lastLoad+shard.lastLoad > r[source].lastLoad
+	return !shard.isHot && shard.peakLoad > 0 && r[target].peakLoad+shard.peakLoad > r[source].peakLoad
 }
 
 func (p *planner) findMedianStolenShare() float64 {
@@ -155,7 +157,10 @@ type weightSummary struct {
 type weightSummaries map[string]weightSummary
 
 func (p *planner) summarizeWeights(weights roleWeights, isOfVoters bool) weightSummaries {
-	summaries := weightSummaries{}
+	summaries, minGain := weightSummaries{}, p.hotLoad
+	if isOfVoters {
+		minGain *= voterGainFactor
+	}
 	for _, node := range p.snapshot.Nodes {
 		if node.StoreId == 0 || node.Draining || !p.conditions[node.Id].isStable {
 			continue
@@ -169,7 +174,7 @@ func (p *planner) summarizeWeights(weights roleWeights, isOfVoters bool) weightS
 			summary.least = weight{load: math.Inf(1), count: math.Inf(1)}
 		}
 		summaries[zone] = weightSummary{
-			nodeCount: summary.nodeCount + 1, isOfVoters: isOfVoters, minGain: p.hotLoad,
+			nodeCount: summary.nodeCount + 1, isOfVoters: isOfVoters, minGain: minGain,
 			total: weight{load: summary.total.load + actual.load, count: summary.total.count + actual.count},
 			least: weight{load: min(summary.least.load, actual.load), count: min(summary.least.count, actual.count)},
 		}

@@ -31,7 +31,12 @@ type ReadView struct {
 	// The leader lease lasts from LeaseStart to LeaseExpiry on the store's clock, with the drift margin
 	// already subtracted. Outside ReadLease mode it can have expired.
 	LeaseStart, LeaseExpiry clock.Instant
+
+	state *stateReader
 }
+
+// ExcludeFromLoad leaves the further accesses of this read out of the replica's Load.
+func (v ReadView) ExcludeFromLoad() { v.state.load = nil }
 
 // Read calls read with a view that reflects every command acknowledged before the call. It waits for
 // a leader that is not serving yet. What read saw may be used only if Read returns nil or read's own
@@ -172,7 +177,7 @@ func (r *Replica) readState(view ReadView, read func(view ReadView) error, isSti
 	}
 	defer store.db.release()
 	reader := &stateReader{source: store.db.DB, shard: r.Shard(), load: &r.load, compactor: &store.db.compactor}
-	reader.keyBuffer, view.Reader = reader.initialBuffer[:0], reader
+	reader.keyBuffer, view.Reader, view.state = reader.initialBuffer[:0], reader, reader
 	err := read(view)
 	if !isStillProven() || store.ctx.Err() != nil {
 		return r.newNotLeaderError()

@@ -30,6 +30,19 @@ func describeLease(proof *metadata.LeaseProof, shard *localShard, view journal.R
 	return proof
 }
 
+// isBackgroundQuery is true for the queries of compaction, repair and the sweeps. They come in bursts and pace themselves,
+// so neither a split nor a move would help them.
+func isBackgroundQuery(query metadata.Query) bool {
+	switch query {
+	case metadata.Query_QUERY_LIVENESS, metadata.Query_QUERY_ROW_PAGE, metadata.Query_QUERY_REFERENCE_PAGE,
+		metadata.Query_QUERY_REFERENCED_EXTENTS, metadata.Query_QUERY_SEGMENT_OWNERS, metadata.Query_QUERY_MASTER_KEY_USES,
+		metadata.Query_QUERY_UNUSED_LAYOUTS:
+		return true
+	default:
+		return false
+	}
+}
+
 func (s *Server) serveRead(ctx context.Context, _ rpc.Peer, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
 	s.readCount.Inc()
 	var response *metadata.ReadResponse
@@ -37,6 +50,9 @@ func (s *Server) serveRead(ctx context.Context, _ rpc.Peer, request *metadata.Re
 	if shard := s.findShard(request.Key); shard != nil {
 		proof := &metadata.LeaseProof{Arrival: s.clockSource.TakeReading()}
 		read := func(view journal.ReadView) (err error) {
+			if isBackgroundQuery(request.Query) {
+				view.ExcludeFromLoad()
+			}
 			if response, err = shard.Read(view.Reader, request); err == nil {
 				response.Proof = describeLease(proof, shard, view)
 			}

@@ -22,6 +22,8 @@ func (scannedTable) ListExtentsOfKey(context.Context, uint64, string) ([]uint64,
 	return nil, nil
 }
 
+func (scannedTable) RestoreBucketRows(context.Context) ([]string, error) { return nil, nil }
+
 type extentPage struct {
 	startKey, resumeKey string
 	ids                 []uint64

@@ -49,6 +49,8 @@ type Table interface {
 	references.Table
 	// ScanExtents visits the rows of shard. visit may block.
 	ScanExtents(ctx context.Context, shard *topology.Shard, visit func(*extent.Row) error) error
+	// RestoreBucketRows is that of references.RecordCheckerConfig.
+	RestoreBucketRows(ctx context.Context) ([]string, error)
 }
 
 // Config configures a Service. The fields from GracePeriod on are optional.
@@ -120,6 +122,7 @@ func NewService(config Config) *Service {
 	s.records = references.NewRecordChecker(references.RecordCheckerConfig{
 		Config: s.getReferencesConfig(), Period: config.ScrubPeriod, GetLedShards: config.GetLedShards,
 		RequestState: s.requestCheckState, CountUnconfirmedExtents: s.countUnconfirmedExtents,
+		RestoreBucketRows: config.Table.RestoreBucketRows,
 	})
 	s.scrubber = scrub.New(scrub.Config{
 		Editor: s.editor, Prover: s.prover, Store: config.Store, RotateExtents: config.RotateExtents, GetAcknowledgedLengths: config.GetAcknowledgedLengths,

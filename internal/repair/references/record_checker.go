@@ -31,6 +31,8 @@ type RecordCheckerConfig struct {
 	Period time.Duration
 	// GetLedShards returns the shards of the extent table that the node leads.
 	GetLedShards func() []*topology.Shard
+	// RestoreBucketRows gives a bucket to the records that have none, and returns the names of those buckets.
+	RestoreBucketRows func(ctx context.Context) ([]string, error)
 	// RequestState returns the CheckState of peer, or nil if that does not answer.
 	RequestState func(ctx context.Context, peer *topology.Node) *CheckState
 	// CountUnconfirmedExtents returns the number of extents of failed writers whose lengths have not been compared with the
@@ -101,7 +103,7 @@ func (r *RecordChecker) AdvanceCheck(ctx context.Context) time.Duration {
 		r.passHash, r.resumeKey = hash, nil
 	}
 	startTime := time.Now()
-	resumeKey, err := r.restoreRowsOfPage(ctx, r.resumeKey)
+	resumeKey, err := r.checkPage(ctx)
 	if err != nil {
 		r.config.Logger.Debug("cannot compare a page of records with the extent table", "error", err)
 		return pollInterval
@@ -115,6 +117,20 @@ func (r *RecordChecker) AdvanceCheck(ctx context.Context) time.Duration {
 		flow.Notify(r.passSignal)
 	}
 	return time.Since(startTime) // As in a reference scan, a busy leader slows the pass.
+}
+
+// checkPage starts a pass with the buckets, so that the losses that the pass finds have names.
+func (r *RecordChecker) checkPage(ctx context.Context) (resumeKey []byte, err error) {
+	if len(r.resumeKey) == 0 {
+		names, err := r.config.RestoreBucketRows(ctx)
+		for _, name := range names {
+			r.config.Logger.Warn("created a bucket for the records of a bucket whose row is lost", "bucket", name)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return r.restoreRowsOfPage(ctx, r.resumeKey)
 }
 
 func (r *RecordChecker) isCheckedByLeader(ctx context.Context, snapshot *topology.Snapshot, hash uint64) bool {

@@ -193,7 +193,7 @@ func (g *group) acceptHistory(from topology.StoreID, message *Message) bool {
 
 // isExcluded is true on the side of a divergence that has neither a leader nor a majority, or that a rebuild has left out.
 func (g *group) isExcluded() bool {
-	if g.divergence.isLineageExcluded || g.divergence.absorber != nil {
+	if g.divergence.isLineageExcluded || g.divergence.absorber != nil || g.isSupersededByRival() {
 		return true
 	}
 	return len(g.divergence.peers) > 0 && g.leader == 0 && (g.store.now < g.supersededUntil ||

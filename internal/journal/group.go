@@ -142,7 +142,7 @@ func (g *group) openNode() {
 		panic(fmt.Errorf("open shard %d: %w", g.id, err))
 	}
 	g.node, g.role, g.leader, g.needsSnapshot = node, raft.StateFollower, 0, false
-	g.formerVoters = g.listFormerVoters()
+	g.formerVoters, g.recovery.rivals = g.listFormerVoters(), rivalCheck{}
 	if g.postponeElection(); g.recovery.isComplete && g.log.term == initialTerm {
 		g.scheduleFirstCampaign()
 	}
@@ -267,8 +267,10 @@ func (g *group) handleMessage(from topology.StoreID, message *Message) {
 	case Kind_KIND_POLL:
 		g.handlePoll(from, message)
 	case Kind_KIND_REPORT:
+		g.recordRivals(from, message)
 		g.handleReport(from, message)
 	case Kind_KIND_MISSING:
+		g.recordRivals(from, message)
 		g.recordMissing(from, message)
 		g.handleMissing(from)
 	case Kind_KIND_OPENING:

@@ -135,8 +135,11 @@ type ShardState struct {
 	TermGaps []*TermGap `protobuf:"bytes,15,rep,name=term_gaps,json=termGaps,proto3" json:"term_gaps,omitempty"`
 	// The term gaps of the other shards that owned this one's keys, oldest first.
 	InheritedTermGaps []*TermGap `protobuf:"bytes,16,rep,name=inherited_term_gaps,json=inheritedTermGaps,proto3" json:"inherited_term_gaps,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The sorted nodes that have been voters for any of the keys since the last rebuild. It only delays recoveries, so
+	// it may differ between replicas: those of protocol version 4 add nothing.
+	FormerVoterNodes []uint32 `protobuf:"varint,17,rep,packed,name=former_voter_nodes,json=formerVoterNodes,proto3" json:"former_voter_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -242,6 +245,13 @@ func (x *ShardState) GetTermGaps() []*TermGap {
 func (x *ShardState) GetInheritedTermGaps() []*TermGap {
 	if x != nil {
 		return x.InheritedTermGaps
+	}
+	return nil
+}
+
+func (x *ShardState) GetFormerVoterNodes() []uint32 {
+	if x != nil {
+		return x.FormerVoterNodes
 	}
 	return nil
 }
@@ -812,8 +822,14 @@ type Message struct {
 	// In a heartbeat or an append: the leader derives no lease from the response, so no successor waits for one (I4).
 	IsLeaseless bool `protobuf:"varint,50,opt,name=is_leaseless,json=isLeaseless,proto3" json:"is_leaseless,omitempty"`
 	// In a poll, unless 0: the boot ID and the nonce of a poll of each shard that starts inside the range of state.
-	EarlyBootId   uint64 `protobuf:"fixed64,51,opt,name=early_boot_id,json=earlyBootId,proto3" json:"early_boot_id,omitempty"`
-	EarlyNonce    int64  `protobuf:"varint,52,opt,name=early_nonce,json=earlyNonce,proto3" json:"early_nonce,omitempty"`
+	EarlyBootId uint64 `protobuf:"fixed64,51,opt,name=early_boot_id,json=earlyBootId,proto3" json:"early_boot_id,omitempty"`
+	EarlyNonce  int64  `protobuf:"varint,52,opt,name=early_nonce,json=earlyNonce,proto3" json:"early_nonce,omitempty"`
+	// In a poll: the sender has not recovered, and asks for rival_shards.
+	IsRivalCheck bool `protobuf:"varint,53,opt,name=is_rival_check,json=isRivalCheck,proto3" json:"is_rival_check,omitempty"`
+	// In a report or KIND_MISSING: the sender's replicas that may support a history without the polled state.
+	RivalShards []uint64 `protobuf:"varint,54,rep,packed,name=rival_shards,json=rivalShards,proto3" json:"rival_shards,omitempty"`
+	// With rival_shards: such a history has committed an entry.
+	IsSuperseded  bool `protobuf:"varint,55,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1112,6 +1128,27 @@ func (x *Message) GetEarlyNonce() int64 {
 		return x.EarlyNonce
 	}
 	return 0
+}
+
+func (x *Message) GetIsRivalCheck() bool {
+	if x != nil {
+		return x.IsRivalCheck
+	}
+	return false
+}
+
+func (x *Message) GetRivalShards() []uint64 {
+	if x != nil {
+		return x.RivalShards
+	}
+	return nil
+}
+
+func (x *Message) GetIsSuperseded() bool {
+	if x != nil {
+		return x.IsSuperseded
+	}
+	return false
 }
 
 // Marker is a store's record of its promises in the machine's memory.
@@ -1852,7 +1889,7 @@ var File_internal_journal_journal_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/journal/journal.proto\x12\ftyto.journal\x1a internal/topology/topology.proto\"\x84\x04\n" +
+	"\x1einternal/journal/journal.proto\x12\ftyto.journal\x1a internal/topology/topology.proto\"\xb2\x04\n" +
 	"\n" +
 	"ShardState\x12*\n" +
 	"\x05shard\x18\x01 \x01(\v2\x14.tyto.topology.ShardR\x05shard\x12'\n" +
@@ -1865,7 +1902,8 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\x06origin\x18\b \x01(\v2\x19.tyto.journal.SplitOriginR\x06origin\x12D\n" +
 	"\x10ancestor_origins\x18\t \x03(\v2\x19.tyto.journal.SplitOriginR\x0fancestorOrigins\x122\n" +
 	"\tterm_gaps\x18\x0f \x03(\v2\x15.tyto.journal.TermGapR\btermGaps\x12E\n" +
-	"\x13inherited_term_gaps\x18\x10 \x03(\v2\x15.tyto.journal.TermGapR\x11inheritedTermGaps\"\x9c\x01\n" +
+	"\x13inherited_term_gaps\x18\x10 \x03(\v2\x15.tyto.journal.TermGapR\x11inheritedTermGaps\x12,\n" +
+	"\x12former_voter_nodes\x18\x11 \x03(\rR\x10formerVoterNodes\"\x9c\x01\n" +
 	"\aTermGap\x12\x1b\n" +
 	"\tlast_term\x18\x01 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
@@ -1905,7 +1943,7 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x04R\tfromStore\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x04R\atoStore\x121\n" +
-	"\bmessages\x18\x03 \x03(\v2\x15.tyto.journal.MessageR\bmessages\"\xa6\v\n" +
+	"\bmessages\x18\x03 \x03(\v2\x15.tyto.journal.MessageR\bmessages\"\x94\f\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x12.tyto.journal.KindR\x04kind\x12\x1b\n" +
@@ -1952,7 +1990,10 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\fis_leaseless\x182 \x01(\bR\visLeaseless\x12\"\n" +
 	"\rearly_boot_id\x183 \x01(\x06R\vearlyBootId\x12\x1f\n" +
 	"\vearly_nonce\x184 \x01(\x03R\n" +
-	"earlyNonce\x1a:\n" +
+	"earlyNonce\x12$\n" +
+	"\x0eis_rival_check\x185 \x01(\bR\fisRivalCheck\x12!\n" +
+	"\frival_shards\x186 \x03(\x04R\vrivalShards\x12#\n" +
+	"\ris_superseded\x187 \x01(\bR\fisSuperseded\x1a:\n" +
 	"\fBootIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b<\x10=\"\xfe\x01\n" +

@@ -14,6 +14,7 @@ const (
 	statePrefix     = 0x02 // Followed by a shard ID: its ShardState.
 	localPrefix     = 0x03 // Followed by a shard ID and a shard-local key.
 	tombstonePrefix = 0x04 // Followed by a shard ID: the generation that removed the replica.
+	removedPrefix   = 0x05 // Followed by a shard ID: the last ShardState of a removed replica with a term gap.
 	fencePrefix     = 0x0A // Followed by a shard ID and a rebuild number: a RebuildFence.
 	tablePrefix     = 0x10 // Plus a Table, followed by an application key.
 )

@@ -38,6 +38,9 @@ func (s *ShardState) changeMembers(change *raftpb.ConfChangeV2) {
 	for _, single := range change.Changes {
 		store := single.GetNodeId()
 		isChanged := func(member topology.StoreID) bool { return member == store }
+		if single.GetType() == raftpb.ConfChangeRemoveNode && slices.Contains(shard.Voters, store) {
+			s.addFormerVoterNodes(topology.GetStoreNode(store))
+		}
 		shard.Voters, shard.Learners = slices.DeleteFunc(shard.Voters, isChanged), slices.DeleteFunc(shard.Learners, isChanged)
 		switch single.GetType() {
 		case raftpb.ConfChangeAddNode:

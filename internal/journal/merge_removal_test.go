@@ -28,6 +28,7 @@ func TestMergeRemovesNoReplicaWhoseLogIsUnapplied(t *testing.T) {
 		time.Sleep(3 * recoveryWait)
 		backup := cloneNodeDisks(voters)
 		c.merge(1, 2)
+		c.removeInitialNodesFromMaps(voters) // Otherwise shard 2 finds its successor on its former voters, and does not recover.
 		c.restartFromCopies(voters, backup)
 		c.put(2, "right", "revived")
 		time.Sleep(time.Second)

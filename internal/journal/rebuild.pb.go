@@ -181,9 +181,11 @@ type ReplicaSurvey struct {
 	// unapplied entry changes the range or the members.
 	Projected []*ShardState `protobuf:"bytes,9,rep,name=projected,proto3" json:"projected,omitempty"`
 	// The log records that a leader of another rebuild has superseded the replica, which stays passive.
-	IsSuperseded  bool `protobuf:"varint,10,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSuperseded bool `protobuf:"varint,10,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	// The stores that keep the replica from recovering, because they may support another history of its keys.
+	PossibleRivals []uint64 `protobuf:"varint,20,rep,packed,name=possible_rivals,json=possibleRivals,proto3" json:"possible_rivals,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaSurvey) Reset() {
@@ -284,6 +286,13 @@ func (x *ReplicaSurvey) GetIsSuperseded() bool {
 		return x.IsSuperseded
 	}
 	return false
+}
+
+func (x *ReplicaSurvey) GetPossibleRivals() []uint64 {
+	if x != nil {
+		return x.PossibleRivals
+	}
+	return nil
 }
 
 // RebuildRequest makes a replica the origin of a new membership.
@@ -614,7 +623,7 @@ const file_internal_journal_rebuild_proto_rawDesc = "" +
 	" \x03(\v2\x1a.tyto.journal.RebuildFenceR\x06fences\x12'\n" +
 	"\x0fsupports_fences\x18\v \x01(\bR\x0esupportsFences\x12%\n" +
 	"\x0emarker_failure\x18\f \x01(\tR\rmarkerFailure\x12#\n" +
-	"\rmerged_shards\x18\x0e \x03(\x04R\fmergedShardsJ\x04\b\r\x10\x0e\"\x8b\x03\n" +
+	"\rmerged_shards\x18\x0e \x03(\x04R\fmergedShardsJ\x04\b\r\x10\x0e\"\xb4\x03\n" +
 	"\rReplicaSurvey\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.tyto.journal.ShardStateR\x05state\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -629,7 +638,8 @@ const file_internal_journal_rebuild_proto_rawDesc = "" +
 	"isDiverged\x126\n" +
 	"\tprojected\x18\t \x03(\v2\x18.tyto.journal.ShardStateR\tprojected\x12#\n" +
 	"\ris_superseded\x18\n" +
-	" \x01(\bR\fisSuperseded\"\x8b\x02\n" +
+	" \x01(\bR\fisSuperseded\x12'\n" +
+	"\x0fpossible_rivals\x18\x14 \x03(\x04R\x0epossibleRivals\"\x8b\x02\n" +
 	"\x0eRebuildRequest\x12\x19\n" +
 	"\bto_store\x18\x01 \x01(\x04R\atoStore\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x16\n" +

@@ -22,7 +22,7 @@ type LostShard struct {
 	Survivors []topology.StoreID
 	// LastIndex is the end of the most current log. Later entries are lost.
 	LastIndex uint64
-	// AbsentVoters are the other voters, for which the shard waits.
+	// AbsentVoters are the other voters, and the former voters that may support another history. The shard waits for them.
 	AbsentVoters []topology.StoreID
 	// UnrestoredSurvivors have no proof that their disks hold everything that they have acknowledged (I3).
 	UnrestoredSurvivors []topology.StoreID
@@ -111,7 +111,8 @@ func (c *ClusterReplicaStates) assessShard(state *ShardState) (shard LostShard, 
 		isLost = isLost || count < len(voters) && count <= len(voters)/2+1 || len(state.Shard.Voters) == 1
 	}
 	isSurvivor := func(voter topology.StoreID) bool { return slices.Contains(shard.Survivors, voter) }
-	shard.AbsentVoters = slices.DeleteFunc(state.listVoters(), isSurvivor)
+	awaitedStores := slices.Concat(state.listVoters(), listCommonRivals(surveys))
+	shard.AbsentVoters = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(awaitedStores))), isSurvivor)
 	shard.HasMajority = state.hasMajority(func(voter topology.StoreID) bool {
 		return isSurvivor(voter) && !slices.Contains(shard.RolledBackSurvivors, voter)
 	})
@@ -134,6 +135,17 @@ func (c *ClusterReplicaStates) assessShard(state *ShardState) (shard LostShard, 
 	shard.storesToFence = slices.Compact(shard.storesToFence)
 	shard.MayLoseWrites = shard.NeedsExclusion() || !isRestored && (len(shard.AbsentVoters) > 0 || state.mayCommitInOneZone())
 	return shard, shard.IsInterrupted || (isLost || !isRestored || shard.IsSuperseded) && !c.hasLeader(state)
+}
+
+// listCommonRivals returns the stores that keep each of survivors from recovering.
+func listCommonRivals(survivors []surveyedReplica) (stores []topology.StoreID) {
+	for index, survivor := range survivors {
+		if index == 0 {
+			stores = survivor.PossibleRivals
+		}
+		stores = intersectStores(stores, survivor.PossibleRivals)
+	}
+	return stores
 }
 
 // listSurvivors returns the reachable voters, the one with the most current log first. If they are no majority, it

@@ -109,6 +109,7 @@ func (w *worker) rebuildShard(task *rebuildTask) error {
 	previous, state := g.state, g.state.CloneVT()
 	state.truncateRange(task.request.Next)
 	state.Shard.Voters, state.Shard.Learners, state.OutgoingVoters = slices.Clone(task.request.Voters), nil, nil
+	state.FormerVoterNodes = nil // The fences or the exclusion stop the earlier memberships.
 	state.Shard.Generation = max(state.Shard.Generation, task.request.Newest.GetShard().GetGeneration()) +
 		(task.request.Number-previous.getRebuildNumber())*RebuildGenerationStep
 	start := getRebuildStart(task.request.Number)

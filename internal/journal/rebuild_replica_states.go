@@ -20,7 +20,7 @@ type ClusterReplicaStates struct {
 	mergeTombstones map[topology.ShardID][]topology.StoreID
 	replicas        map[topology.ShardID][]surveyedReplica
 	fences          map[topology.ShardID][]*RebuildFence
-	// superseded are the replicas that a later rebuild has stopped. replicas and states omit them.
+	// superseded are the replicas that a later rebuild or a rival has stopped. replicas and states omit them.
 	superseded []surveyedReplica
 	// diverged are the replicas that report a divergence. They are also in replicas or superseded.
 	diverged []surveyedReplica
@@ -88,11 +88,16 @@ func newClusterReplicaStates(responses []*SurveyResponse, directory []*topology.
 	return c
 }
 
-// separateSupersededReplicas moves replicas to c.superseded, since their generations may exceed those of the later rebuild.
+// separateSupersededReplicas moves replicas to c.superseded, since their generations may exceed those of the serving history.
 func (c *ClusterReplicaStates) separateSupersededReplicas() {
 	// The replicas of a shard usually have the same rebuild, so one for each limits the quadratic search.
-	var rebuilt []*ShardState
+	var rebuilt, served []*ShardState
 	for id, replicas := range c.replicas {
+		for _, replica := range replicas {
+			if replica.LeaderlessNanoseconds == 0 {
+				served = append(served, replica.State)
+			}
+		}
 		committed := slices.DeleteFunc(slices.Clone(replicas), func(replica surveyedReplica) bool {
 			return replica.State.isTentative() || !replica.State.descendsFromRebuild()
 		})
@@ -104,7 +109,8 @@ func (c *ClusterReplicaStates) separateSupersededReplicas() {
 	}
 	for id, replicas := range c.replicas {
 		c.replicas[id] = slices.DeleteFunc(replicas, func(replica surveyedReplica) bool {
-			isSuperseded := slices.ContainsFunc(rebuilt, func(state *ShardState) bool { return state.supersedes(replica.State) })
+			isSuperseded := slices.ContainsFunc(rebuilt, func(state *ShardState) bool { return state.supersedes(replica.State) }) ||
+				len(replica.PossibleRivals) > 0 && slices.ContainsFunc(served, replica.isHidingOtherHistory)
 			if isSuperseded {
 				c.superseded = append(c.superseded, replica)
 			}
@@ -114,6 +120,12 @@ func (c *ClusterReplicaStates) separateSupersededReplicas() {
 			delete(c.replicas, id)
 		}
 	}
+}
+
+// isHidingOtherHistory reports whether the replica's descriptor would replace that of served, which contradicts it.
+func (r surveyedReplica) isHidingOtherHistory(served *ShardState) bool {
+	shard := r.State.Shard
+	return shard.Generation >= served.Shard.Generation && haveConflictingHistories(served, r.State) && !shard.EqualVT(served.Shard)
 }
 
 // isSupersededEntry reports whether a directory entry describes the history of a superseded replica.

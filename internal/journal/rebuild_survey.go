@@ -75,6 +75,9 @@ func (g *group) addToSurvey(response *SurveyResponse, isPlanning bool) {
 	// A fenced replica ignores the reports that would confirm its marker.
 	survey.IsRestored = g.isRestored() || g.recovery.canConfirmMarkers() && g.store.isFenced(g.state)
 	survey.IsRolledBack = g.recovery.isRolledBack && !survey.IsRestored
+	if !response.IsPassive && !g.store.isFenced(g.state) && !g.areRivalsExcluded() {
+		survey.PossibleRivals = g.listPossibleRivalStores()
+	}
 	if g.state.AppliedIndex > last.index { // The log is not yet aligned with a snapshot or a rebuild.
 		survey.LastTerm, survey.LastIndex = g.state.AppliedTerm, g.state.AppliedIndex
 	}

@@ -31,6 +31,8 @@ type recovery struct {
 	nonce int64
 	// evidence is what the floor is computed from.
 	evidence recoveryReports
+	// rivals is reset whenever a snapshot or a rebuild replaces the state.
+	rivals rivalCheck
 	// earlyReports are the answers to a poll from before the group existed, until they are handled.
 	earlyReports map[topology.StoreID]*Message
 	// lastPoll is when the replica last polled all voters, or 0.
@@ -243,7 +245,7 @@ func (g *group) updateFloor() {
 	if recovery.isProvisional && !failpoint.IsEnabled("floor-ignores-late-voter") {
 		recovery.floor = findHighestPosition(recovery.floor, floor)
 	}
-	if basis == basisNone || recovery.isComplete && comparePositions(floor, recovery.floor) > 0 {
+	if basis == basisNone || recovery.isComplete && comparePositions(floor, recovery.floor) > 0 || !g.areRivalsExcluded() {
 		return
 	}
 	// Forgetting the log of a voter that has fallen silent starts a new history, as a timeout of the first floor does.
@@ -315,14 +317,17 @@ func (g *group) completeRecovery(basis floorBasis) {
 // and a later voter or a delayed request may still know that entry. See journal/decisions/rollback-term-gaps.md.
 func (g *group) needsRollbackTermGap(term uint64) bool {
 	recovery, last := &g.recovery, findHighestPosition(g.recovery.floor, g.log.getLast())
-	isLossExcluded := g.getNewestState().hasMajority(func(voter topology.StoreID) bool {
-		answer := recovery.evidence.answers[voter]
-		return answer.isRestored || answer.isIntact || voter == g.store.ID() && recovery.isIntact
-	})
+	isLossExcluded := g.getNewestState().hasMajority(g.hasLostNothing)
 	// The first voter's gap serves all of them, before and after the election. The first entry after a rebuild has a history ID anyway.
 	isNewHistory := term >= last.term+minTermGap || last == getRebuildStart(last.index/rebuildIndexStep) ||
 		!g.isLeaderless() && recovery.evidence.answers[recovery.lastSender].last.term >= g.log.term+minTermGap
 	return !isLossExcluded && !isNewHistory && term > initialTerm && !failpoint.IsEnabled("rollback-without-term-gap")
+}
+
+// hasLostNothing reports whether voter is known to be restored, or to match its marker.
+func (g *group) hasLostNothing(voter topology.StoreID) bool {
+	answer := g.recovery.evidence.answers[voter]
+	return answer.isRestored || answer.isIntact || voter == g.store.ID() && g.recovery.isIntact
 }
 
 func (g *group) scheduleFirstCampaign() {

@@ -16,6 +16,7 @@ const pollsPerTick = 64
 func (g *group) sendPolls() {
 	state := g.getNewestState()
 	targets := slices.Concat(state.Shard.Voters, state.OutgoingVoters, g.findInDirectory().GetVoters(), g.formerVoters)
+	targets = append(targets, g.listPossibleRivalStores()...)
 	if g.recovery.lastSender != 0 {
 		targets = append(targets, g.recovery.lastSender)
 	}
@@ -55,6 +56,7 @@ func (g *group) sendPoll(to topology.StoreID) {
 func (g *group) makePoll() *Message {
 	poll := g.describeReplica(Kind_KIND_POLL, g.recovery.nonce)
 	poll.IsRelayRequested = !g.isRestored() && g.store.now.Sub(g.store.getRecoveryStart()) > g.getTiming().RecoveryWait
+	poll.IsRivalCheck = !g.recovery.isComplete
 	g.extendPoll(poll)
 	return poll
 }
@@ -75,6 +77,7 @@ func (s *Store) describeMissing(request *Message) *Message {
 	if request.Kind == Kind_KIND_POLL && s.groups[request.ShardId] == nil {
 		missing.Round, missing.RemovalGeneration = request.Round, s.tombstones[request.ShardId]
 		missing.IsRolledBack = s.marker.marks[request.ShardId].GetIsRolledBack()
+		s.addRivals(request, missing)
 	}
 	return missing
 }
@@ -101,10 +104,12 @@ func (g *group) handlePoll(from topology.StoreID, poll *Message) {
 	if poll.State.GetShard() != nil && !failpoint.IsEnabled("recovery-ignores-polls") {
 		g.recordDescription(from, poll)
 	}
+	report := g.describeReplica(Kind_KIND_REPORT, poll.Round)
+	g.store.addRivals(poll, report) // It stops the replicas that the sender has absorbed, even without an answer.
 	if !g.isMember() {
 		return
 	}
-	g.store.send(from, g.describeReplica(Kind_KIND_REPORT, poll.Round))
+	g.store.send(from, report)
 	if poll.IsRelayRequested {
 		g.refreshPolls()
 	}
@@ -119,7 +124,7 @@ func (g *group) recordDescription(from topology.StoreID, description *Message) b
 	evidence, state := &g.recovery.evidence, description.State
 	// Generations rise along one history, so such a state is of another rebuild, even if it contradicts no entry.
 	isOtherRebuild := state.isTentative() && state.AppliedIndex <= g.state.AppliedIndex && state.Shard.Generation > g.state.Shard.Generation
-	if !g.compareHistory(from, state) || isOtherRebuild {
+	if !g.compareHistory(from, state) || isOtherRebuild || !g.acceptRivalHistory(state) {
 		delete(evidence.observations, from)
 		return false
 	}

@@ -48,7 +48,7 @@ func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int) err
 func (g *group) handleMissing(from topology.StoreID) {
 	leaderlessFor := g.getLeaderSilence(g.store.getRecoveryStart())
 	isLeaderless := leaderlessFor > g.getTiming().ElectionTimeout+4*g.getRankDelay()
-	if g.leadership != nil || isLeaderless && g.getNewestState() == g.state && !g.mayHaveDiverged() {
+	if g.leadership != nil || isLeaderless && g.getNewestState() == g.state && !g.mayHaveDiverged() && g.areRivalsExcluded() {
 		g.startSnapshot(from)
 	}
 }

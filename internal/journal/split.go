@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -107,6 +108,7 @@ func (s *ShardState) splitRange(command *SplitCommand) *ShardState {
 	s.Shard = s.Shard.CloneVT()
 	s.Shard.Generation++
 	right := &ShardState{Shard: s.Shard.CloneVT(), AppliedIndex: initialIndex, AppliedTerm: initialTerm}
+	right.addFormerVoterNodes(s.FormerVoterNodes...)
 	s.Shard.EndKey, right.Shard.StartKey, right.Shard.Id = command.Key, command.Key, command.ShardId
 	s.EndBoundary, right.StartBoundary, right.EndBoundary = command.ShardId, command.ShardId, s.EndBoundary
 	return right
@@ -117,6 +119,7 @@ func (s *ShardState) absorbRange(right *ShardState) {
 	s.Shard = s.Shard.CloneVT()
 	s.Shard.EndKey, s.EndBoundary = bytes.Clone(right.Shard.EndKey), right.EndBoundary
 	s.Shard.Generation = max(s.Shard.Generation, right.Shard.Generation) + 1
+	s.addFormerVoterNodes(slices.Concat(right.FormerVoterNodes, listStoreNodes(right.listVoters()))...)
 }
 
 // applySplit moves no data: it stores two descriptors and copies the shard-local state.

@@ -244,6 +244,20 @@ func readTombstones(source pebble.Reader) (map[topology.ShardID]uint64, error) {
 	})
 }
 
+func setRemovedState(batch *pebble.Batch, state *ShardState) error {
+	encoded, err := state.MarshalVT()
+	return errors.Join(err, batch.Set(binary.BigEndian.AppendUint64([]byte{removedPrefix}, state.Shard.Id), encoded, nil))
+}
+
+func readRemovedStates(source pebble.Reader) (map[topology.ShardID]*ShardState, error) {
+	iterator, err := source.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	defer iterator.Close()
+	return readShardStates(iterator, makePrefixSpan([]byte{removedPrefix}))
+}
+
 // checkTombstone returns an error if the store's replica was removed in or after shard's generation.
 func checkTombstone(source pebble.Reader, shard *topology.Shard) error {
 	value, found, err := getValue(source, makeTombstoneKey(shard.Id))

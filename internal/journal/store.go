@@ -64,6 +64,8 @@ type Store struct {
 	fences map[topology.ShardID][]*RebuildFence
 	// removedFloors keeps the recovery floor of each replica removed since the start, for its splits.
 	removedFloors map[topology.ShardID]position
+	// removedStates has the last state of each removed replica with a term gap. Its history may continue on other stores.
+	removedStates map[topology.ShardID]*ShardState
 	// ownedRanges has, for each replica that was closed, a descriptor from after its recovery.
 	ownedRanges map[topology.ShardID]*topology.Shard
 	// absenceTimes says when a recovery outwaited each store that has sent nothing since.
@@ -149,6 +151,9 @@ func (s *Store) start() error {
 		return err
 	}
 	if s.tombstones, err = readTombstones(s.db); err != nil {
+		return err
+	}
+	if s.removedStates, err = readRemovedStates(s.db); err != nil {
 		return err
 	}
 	s.applyCommitHints(logs)

@@ -3,6 +3,7 @@ package journal
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -199,7 +200,7 @@ func (w *worker) advanceState(entry *raftpb.Entry) *ShardState {
 		Shard: state.Shard, OutgoingVoters: state.OutgoingVoters, AppliedIndex: entry.GetIndex(), AppliedTerm: entry.GetTerm(),
 		StartBoundary: state.StartBoundary, EndBoundary: state.EndBoundary, IsFrozen: state.IsFrozen,
 		Origin: state.Origin, AncestorOrigins: state.AncestorOrigins, TermGaps: state.listTermGapsAfter(entry),
-		InheritedTermGaps: state.InheritedTermGaps,
+		InheritedTermGaps: state.InheritedTermGaps, FormerVoterNodes: state.FormerVoterNodes,
 	}
 }
 
@@ -334,8 +335,13 @@ func (g *group) startRemoval(generation uint64) {
 func (w *worker) removeReplica(generation uint64) error {
 	g, store := w.group, w.group.store
 	w.closeMachine()
-	err := store.db.writeDurably(func(batch *pebble.Batch) error {
-		return errors.Join(deleteSpans(batch, listShardSpans(g.state.Shard)...), setTombstone(batch, g.id, generation))
+	// The tombstone of a merge stops every replica of the shard, whatever its history.
+	keepsState := generation != math.MaxUint64 && len(g.state.TermGaps) > 0
+	err := store.db.writeDurably(func(batch *pebble.Batch) (err error) {
+		if keepsState {
+			err = setRemovedState(batch, g.state)
+		}
+		return errors.Join(err, deleteSpans(batch, listShardSpans(g.state.Shard)...), setTombstone(batch, g.id, generation))
 	})
 	if err != nil {
 		return err
@@ -345,6 +351,9 @@ func (w *worker) removeReplica(generation uint64) error {
 		g.enqueueRecord(nil, true)
 		delete(store.groups, g.id)
 		store.tombstones[g.id] = generation
+		if keepsState {
+			store.removedStates[g.id] = g.state
+		}
 		if g.recovery.isComplete {
 			store.removedFloors[g.id] = g.recovery.floor
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -59,6 +60,22 @@ func TestClosedReplicaOfAnAbsorbedShardHasDivergedOnlyIfTheMergeLacksItsGap(t *t
 	merged.inheritTermGaps(absorbed)
 	require.False(t, isClosedReplicaDiverged(absorbed, merged))
 	require.True(t, isClosedReplicaDiverged(revived, merged))
+}
+
+func TestClosedReplicaHasNotDivergedWhileTheMergeOfItsShardIsFlushed(t *testing.T) {
+	absorbed, left := makeStateWithTerms(2, 5000), makeStateWithTerms(1)
+	absorbed.Shard.StartKey, left.Shard.EndKey = []byte("m"), []byte("m")
+	absorbed.EndBoundary, left.EndBoundary = 7, 2
+	merged := left.CloneVT()
+	merged.absorbRange(absorbed)
+	merged.inheritTermGaps(absorbed)
+	store := &Store{ctx: t.Context(), config: Config{Clock: clock.NewSimulated()}}
+	leader := &group{id: 1, store: store, state: left}
+	store.groups = map[topology.ShardID]*group{1: leader}
+
+	require.True(t, (&worker{group: leader}).claimRange(merged, absorbed.Shard.Id))
+	require.False(t, isClosedReplicaDiverged(absorbed, leader.state))
+	require.Equal(t, absorbed.EndBoundary, leader.state.EndBoundary)
 }
 
 func TestLineageChangesWithATermGapButNotWithAnEntry(t *testing.T) {

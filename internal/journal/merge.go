@@ -352,7 +352,9 @@ func (w *worker) claimRange(merged *ShardState, absorbed topology.ShardID) (isCl
 			case other == nil:
 				g.closeReplica()
 				g.state = g.state.CloneVT()
-				g.state.Shard, isClaimed = merged.Shard, true
+				// Surveys and messages see this state, so it has the gaps and the boundary of the keys that it claims.
+				g.state.Shard, g.state.EndBoundary, g.state.InheritedTermGaps = merged.Shard, merged.EndBoundary, merged.InheritedTermGaps
+				isClaimed = true
 			case other.compareLineage(merged) && (other.id == absorbed || isMergedInto(other.state.Shard, merged.Shard)) && other.acceptMerge(merged):
 				other.startMergedRemoval()
 				changed = other.getChangeSignal()

@@ -79,6 +79,7 @@ func GetStatus(ctx context.Context, backend Backend) (*Status, error) {
 	}
 	status.addRedundancy(summary)
 	status.Redundancy.IsPartial = err != nil
+	status.setHeldBytes(summary.HeldRawBytes)
 	// An incomplete summary does not show that a loss has ended.
 	if scope := getLossScope(reports, summary, masterKeys); err == nil || !scope.IsEmpty() {
 		if sample := inspector.LossSampler.GetSample(ctx, scope); sample != nil {

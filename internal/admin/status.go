@@ -92,12 +92,10 @@ func BuildStatus(reports *control.ReportsResponse) *Status {
 func buildStatus(reports *control.ReportsResponse, observed *directoryObservation) *Status {
 	snapshot := topology.NewSnapshot(reports.Map)
 	status := &Status{ClusterID: snapshot.ClusterId, MapVersion: snapshot.Version, Problems: []string{}, Findings: findingList{}}
-	if status.DeletionHold = buildDeletionHold(snapshot); snapshot.ClusterIncarnation != nil {
+	if snapshot.ClusterIncarnation != nil {
 		status.Incarnation = snapshot.ClusterIncarnation.Id.Format()
 	}
-	if status.DeletionHold != nil {
-		status.Findings.ensureFinding(causeDeletionHold).Action = status.DeletionHold.Description
-	}
+	status.addDeletionHold(snapshot, reports)
 	for _, node := range snapshot.Nodes {
 		status.addNode(node, reports.Heartbeats[node.Id])
 	}

@@ -78,10 +78,14 @@ func (s *Service) getColdTime() int64 {
 // unless a replica that its seal missed can still lengthen it, or its replicas are only retained.
 func (s *Summary) addStoredBytes(row *extent.Row, plan *planner, coldTime int64) {
 	s.LogicalBytes += row.Length
-	s.RawBytes += row.Length * uint64(len(row.Disks))
+	rawBytes := row.Length * uint64(len(row.Disks))
 	if row.IsEncoded() {
 		s.EncodedBytes += row.Length
-		s.RawBytes += row.Encoding.Set.GetFileLength() * uint64(len(row.Encoding.Fragments))
+		rawBytes += row.Encoding.Set.GetFileLength() * uint64(len(row.Encoding.Fragments))
+	}
+	s.RawBytes += rawBytes
+	if plan.snapshot.DeletionHold.Covers(extent.ID(row.Id).Epoch()) {
+		s.HeldRawBytes += rawBytes
 	}
 	if slices.ContainsFunc(row.UnexaminedDisks, func(disk topology.DiskID) bool { return !plan.isReachable(disk) && plan.mayReturn(disk) }) {
 		s.UnexaminedBytes += row.Length

@@ -123,6 +123,7 @@ func (s *Summary) add(other *Summary) {
 	s.EncodedBytes += other.EncodedBytes
 	s.EncodingBacklogBytes += other.EncodingBacklogBytes
 	s.UnexaminedBytes += other.UnexaminedBytes
+	s.HeldRawBytes += other.HeldRawBytes
 	s.PendingBytes += other.PendingBytes
 	s.RebalanceBytes += other.RebalanceBytes
 	s.UnsealedCount += other.UnsealedCount

@@ -135,8 +135,10 @@ type Summary struct {
 	DrainingWaitMasks map[uint32]uint32 `protobuf:"bytes,70,rep,name=draining_wait_masks,json=drainingWaitMasks,proto3" json:"draining_wait_masks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The bytes of the extents that compaction skips, because their seals missed a disk whose node is down and may return.
 	UnexaminedBytes uint64 `protobuf:"varint,71,opt,name=unexamined_bytes,json=unexaminedBytes,proto3" json:"unexamined_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The part of raw_bytes that the deletion hold covers.
+	HeldRawBytes  uint64 `protobuf:"varint,80,opt,name=held_raw_bytes,json=heldRawBytes,proto3" json:"held_raw_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -319,6 +321,13 @@ func (x *Summary) GetDrainingWaitMasks() map[uint32]uint32 {
 func (x *Summary) GetUnexaminedBytes() uint64 {
 	if x != nil {
 		return x.UnexaminedBytes
+	}
+	return 0
+}
+
+func (x *Summary) GetHeldRawBytes() uint64 {
+	if x != nil {
+		return x.HeldRawBytes
 	}
 	return 0
 }
@@ -585,7 +594,7 @@ var File_internal_repair_repair_proto protoreflect.FileDescriptor
 
 const file_internal_repair_repair_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\xd9\n" +
+	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\xff\n" +
 	"\n" +
 	"\aSummary\x12-\n" +
 	"\x13bytes_by_copy_count\x18\x01 \x03(\x04R\x10bytesByCopyCount\x124\n" +
@@ -611,7 +620,8 @@ const file_internal_repair_repair_proto_rawDesc = "" +
 	"\rencoded_bytes\x18: \x01(\x04R\fencodedBytes\x124\n" +
 	"\x16encoding_backlog_bytes\x18; \x01(\x04R\x14encodingBacklogBytes\x12[\n" +
 	"\x13draining_wait_masks\x18F \x03(\v2+.tyto.repair.Summary.DrainingWaitMasksEntryR\x11drainingWaitMasks\x12)\n" +
-	"\x10unexamined_bytes\x18G \x01(\x04R\x0funexaminedBytes\x1aH\n" +
+	"\x10unexamined_bytes\x18G \x01(\x04R\x0funexaminedBytes\x12$\n" +
+	"\x0eheld_raw_bytes\x18P \x01(\x04R\fheldRawBytes\x1aH\n" +
 	"\x1aDrainingReplicaCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aI\n" +

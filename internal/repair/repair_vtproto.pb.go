@@ -44,6 +44,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.EncodedBytes = m.EncodedBytes
 	r.EncodingBacklogBytes = m.EncodingBacklogBytes
 	r.UnexaminedBytes = m.UnexaminedBytes
+	r.HeldRawBytes = m.HeldRawBytes
 	if rhs := m.BytesByCopyCount; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -285,6 +286,9 @@ func (this *Summary) EqualVT(that *Summary) bool {
 	if this.UnexaminedBytes != that.UnexaminedBytes {
 		return false
 	}
+	if this.HeldRawBytes != that.HeldRawBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -454,6 +458,13 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeldRawBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldRawBytes))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.UnexaminedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnexaminedBytes))
@@ -974,6 +985,9 @@ func (m *Summary) SizeVT() (n int) {
 	}
 	if m.UnexaminedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnexaminedBytes))
+	}
+	if m.HeldRawBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldRawBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1800,6 +1814,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnexaminedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldRawBytes", wireType)
+			}
+			m.HeldRawBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldRawBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3100,6 +3133,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnexaminedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldRawBytes", wireType)
+			}
+			m.HeldRawBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldRawBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

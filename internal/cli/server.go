@@ -272,6 +272,7 @@ func (o *serverOptions) runNode(ctx context.Context, log *logqueue.Queue, startN
 		Name: "tyto_log_dropped_lines_total", Help: "Log lines that were lost because standard error was blocked or closed.",
 	}, func() float64 { return float64(log.GetDroppedCount()) }))
 	registerAuditMetrics(registry, o.config.Audit)
+	o.config.KeepsBallast = true
 	if o.config.MarkerDisk, err = openMarkerDisk(); err != nil && len(o.diskPaths) > 0 {
 		o.config.Logger.Warn("the journal keeps no marker, so every restart counts as a reboot; set RUNTIME_DIRECTORY to a directory on tmpfs", "error", err)
 	}

@@ -38,6 +38,8 @@ type Usage struct {
 	TotalBytes, AvailableBytes uint64
 	// BorrowedBytes of the reserve hold temporary copies, and count as free for IsFull. See Disk.BorrowReserve.
 	BorrowedBytes uint64
+	// UsesBallast means that AvailableBytes includes the ballast, which only the journal and the work that frees space may use.
+	UsesBallast bool
 	// TotalInodes is 0 if the file system has no such limit.
 	TotalInodes, AvailableInodes uint64
 }
@@ -51,6 +53,8 @@ type Disk struct {
 
 	// directory is nil until Prepare, and on a memory disk.
 	directory atomic.Pointer[preparedDirectory]
+
+	ballast ballast
 
 	readErrorCount atomic.Uint64
 	// injectedSectorSize is 0 unless SetSectorSize was called.
@@ -140,6 +144,7 @@ func (d *Disk) Usage() (Usage, error) {
 	isFull := d.isFull
 	d.mutex.Unlock()
 	usage, err := runDetachedWithResult(d, func() (Usage, error) { return runWithResult(d, takesPath|neverWaits, d.readUsage) })
+	usage = d.addBallast(usage)
 	if isFull {
 		usage.AvailableBytes = 0
 	}
@@ -152,7 +157,9 @@ func (d *Disk) Usage() (Usage, error) {
 func (d *Disk) readUsage() (Usage, error) {
 	usage, err := d.backend.GetDiskUsage(d.path)
 	var statistics syscall.Statfs_t
-	if err == nil && d.backend == vfs.Default {
+	if memory, isMemory := d.backend.(*memoryFS); isMemory {
+		statistics.Files, statistics.Ffree = memory.getInodeUsage()
+	} else if err == nil && d.backend == vfs.Default {
 		err = syscall.Statfs(d.path, &statistics)
 	}
 	return Usage{TotalBytes: usage.TotalBytes, AvailableBytes: usage.AvailBytes, TotalInodes: statistics.Files, AvailableInodes: statistics.Ffree}, err
@@ -168,6 +175,10 @@ const (
 	neverWaits operationKind = 4  // See SetWaitExemption.
 	readsData  operationKind = 8  // Can return ErrUnreadable.
 	takesPath  operationKind = 16 // Can return ErrUnmounted.
+	freesSpace operationKind = 32 // Is followed by a refill of the ballast.
+	// neverRepeats marks a sync, whose repetition after ENOSPC would prove nothing, and the operations of the ballast itself.
+	neverRepeats operationKind = 64
+	sparesInodes operationKind = 128 // See SpareInodes.
 )
 
 // run passes operation through the gate.
@@ -193,7 +204,7 @@ func (d *Disk) run(kind operationKind, operation func() error) error {
 	if err == nil && isFull && kind&needsSpace != 0 {
 		err = syscall.ENOSPC
 	} else if err == nil {
-		err = operation()
+		err = d.runWithBallast(kind, operation)
 	}
 
 	d.mutex.Lock()
@@ -238,7 +249,7 @@ func (d *Disk) classifyError(kind operationKind, err error) error {
 	case (kind&readsData != 0 || matches(errUnreadableLastBlock)) && isMediaError(err) && !failpoint.IsEnabled("read-error-fails-disk"):
 		d.readErrorCount.Add(1)
 		return fmt.Errorf("%w: %s: %w", ErrUnreadable, d.path, err)
-	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
+	case isOutOfSpace(err):
 		return fmt.Errorf("%w: %s: %w", ErrFull, d.path, err)
 	default:
 		return d.MarkFailed(err)

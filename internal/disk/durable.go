@@ -17,6 +17,34 @@ func (d *Disk) ReadFile(path string) ([]byte, error) {
 	return io.ReadAll(source)
 }
 
+// SumFileBytes returns the size of the files at or below path, or some number from limit upwards if it is that large.
+// A file that is removed during the call counts as empty.
+func (d *Disk) SumFileBytes(path string, limit uint64) (uint64, error) {
+	return runDetachedWithResult(d, func() (uint64, error) { return d.sumFileBytes(path, limit) })
+}
+
+func (d *Disk) sumFileBytes(path string, limit uint64) (totalBytes uint64, err error) {
+	info, err := d.FS().Stat(path)
+	if err != nil {
+		return 0, err
+	}
+	if !info.IsDir() {
+		return uint64(info.Size()), nil
+	}
+	names, err := d.FS().List(path)
+	for _, name := range names {
+		if totalBytes >= limit {
+			break
+		}
+		childBytes, childError := d.sumFileBytes(filepath.Join(path, name), limit-totalBytes)
+		if childError != nil && !errors.Is(childError, fs.ErrNotExist) {
+			return 0, childError
+		}
+		totalBytes += childBytes
+	}
+	return totalBytes, err
+}
+
 // WriteFileAtomic durably replaces the file at path: a crash leaves the old or the new contents.
 // Calls for one path must not overlap.
 func (d *Disk) WriteFileAtomic(path string, data []byte) error {

@@ -70,19 +70,28 @@ const (
 	// Direct bypasses the page cache where the file system supports that. Transfers must respect
 	// Alignment. A write is still durable only after a sync.
 	Direct
+	// SpareInodes accompanies ReadWrite for files whose number has no bound. They leave some inodes of the ballast to the journal,
+	// as links do.
+	SpareInodes
 )
 
 // OpenFile opens the file at path. A new file's name is durable only after SyncDirectory.
 func (d *Disk) OpenFile(path string, mode OpenMode) (File, error) {
 	var opened vfs.File
 	var err error
+	kind := lookup
+	if mode&SpareInodes != 0 {
+		kind = sparesInodes
+	}
 	switch {
 	case mode&Create != 0:
 		opened, err = d.FS().Create(path, vfs.WriteCategoryUnspecified)
 	case d.backend == vfs.Default:
-		opened, err = fileSystem{disk: d}.openFile(lookup, path, func() (vfs.File, error) { return openRealFile(path, mode&ReadWrite != 0) })
+		opened, err = fileSystem{disk: d}.openFile(kind, path, func() (vfs.File, error) { return openRealFile(path, mode&ReadWrite != 0) })
 	case mode&ReadWrite != 0:
-		opened, err = d.FS().OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		opened, err = fileSystem{disk: d}.openFile(kind, path, func() (vfs.File, error) {
+			return d.backend.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		})
 	default:
 		opened, err = d.FS().Open(path)
 	}
@@ -136,12 +145,14 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 // Write is used to append. The kernel first reads a partial last block that is not in the page cache, and returns
 // the error of that read from the write.
 func (f *file) Write(data []byte) (int, error) {
+	writtenCount := 0 // An attempt after ENOSPC continues a partial write.
 	return f.transfer(transfers|needsSpace, data, 0, func() (int, error) {
-		count, err := f.File.Write(data)
+		count, err := f.File.Write(data[writtenCount:])
+		writtenCount += count
 		if count == 0 && isMediaError(err) && f.endsInUnreadableBlock() {
 			err = fmt.Errorf("%w: %w", errUnreadableLastBlock, err)
 		}
-		return count, err
+		return writtenCount, err
 	})
 }
 
@@ -169,12 +180,14 @@ func (f *file) Stat() (vfs.FileInfo, error) {
 	return runWithResult(f.disk, lookup|f.exemption, f.File.Stat)
 }
 
-func (f *file) Sync() error { return f.disk.run(transfers|f.exemption, f.File.Sync) }
+func (f *file) Sync() error { return f.disk.run(transfers|neverRepeats|f.exemption, f.File.Sync) }
 
-func (f *file) SyncData() error { return f.disk.run(transfers|f.exemption, f.File.SyncData) }
+func (f *file) SyncData() error {
+	return f.disk.run(transfers|neverRepeats|f.exemption, f.File.SyncData)
+}
 
 func (f *file) SyncTo(length int64) (bool, error) {
-	return runWithResult(f.disk, transfers|f.exemption, func() (bool, error) { return f.File.SyncTo(length) })
+	return runWithResult(f.disk, transfers|neverRepeats|f.exemption, func() (bool, error) { return f.File.SyncTo(length) })
 }
 
 // Prefetch is only a hint, so its result is ignored.
@@ -184,12 +197,14 @@ func (f *file) Prefetch(offset, length int64) error {
 }
 
 func (f *file) Truncate(length int64) error {
-	return f.disk.run(transfers|f.exemption, func() error {
-		if memory, ok := f.File.(*memoryFile); ok {
-			return memory.truncate(length)
-		}
-		return syscall.Ftruncate(int(f.Fd()), length)
-	})
+	return f.disk.run(transfers|f.exemption, func() error { return truncateFile(f.File, length) })
+}
+
+func truncateFile(file vfs.File, length int64) error {
+	if memory, ok := file.(*memoryFile); ok {
+		return memory.truncate(length)
+	}
+	return syscall.Ftruncate(int(file.Fd()), length)
 }
 
 func (f *file) DropCache(offset, length int64) {

@@ -53,19 +53,19 @@ func (f fileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWrit
 }
 
 func (f fileSystem) Link(oldName, newName string) error {
-	return f.disk.run(takesPath|f.disk.getExemption(newName), func() error { return f.FS.Link(oldName, newName) })
+	return f.disk.run(takesPath|sparesInodes|f.disk.getExemption(newName), func() error { return f.FS.Link(oldName, newName) })
 }
 
 func (f fileSystem) Remove(name string) error {
-	return f.disk.run(takesPath|f.disk.getExemption(name), func() error { return f.FS.Remove(name) })
+	return f.disk.run(takesPath|freesSpace|f.disk.getExemption(name), func() error { return f.FS.Remove(name) })
 }
 
 func (f fileSystem) RemoveAll(name string) error {
-	return f.disk.run(takesPath|f.disk.getExemption(name), func() error { return f.FS.RemoveAll(name) })
+	return f.disk.run(takesPath|freesSpace|f.disk.getExemption(name), func() error { return f.FS.RemoveAll(name) })
 }
 
 func (f fileSystem) Rename(oldName, newName string) error {
-	return f.disk.run(takesPath|f.disk.getExemption(newName), func() error { return f.FS.Rename(oldName, newName) })
+	return f.disk.run(takesPath|freesSpace|f.disk.getExemption(newName), func() error { return f.FS.Rename(oldName, newName) })
 }
 
 func (f fileSystem) MkdirAll(name string, mode os.FileMode) error {

@@ -34,6 +34,30 @@ func (d *Disk) SetUsage(totalBytes, availableBytes uint64) {
 	memory.capacity, memory.foreignBytes = totalBytes, totalBytes-availableBytes-memory.root.countBytes()
 }
 
+// EnforceCapacity makes a write beyond the size of SetUsage fail with ENOSPC, also on the clones of a memory disk.
+func (d *Disk) EnforceCapacity() {
+	memory := d.backend.(*memoryFS)
+	memory.mutex.Lock()
+	defer memory.mutex.Unlock()
+	memory.enforcesCapacity = true
+}
+
+// TakeFreeSpace uses all free bytes of a memory disk, as another program would.
+func (d *Disk) TakeFreeSpace() {
+	memory := d.backend.(*memoryFS)
+	memory.mutex.Lock()
+	defer memory.mutex.Unlock()
+	memory.foreignBytes = cmp.Or(memory.capacity, memoryCapacity) - memory.root.countBytes()
+}
+
+// TakeFreeInodes limits a memory disk to its present number of files and directories.
+func (d *Disk) TakeFreeInodes() {
+	memory := d.backend.(*memoryFS)
+	memory.mutex.Lock()
+	defer memory.mutex.Unlock()
+	memory.maxInodeCount = memory.root.countInodes()
+}
+
 // SetUsageDelay makes each statfs call on a memory disk block for delay, as on a stalled FUSE or NFS mount.
 func (d *Disk) SetUsageDelay(delay time.Duration) {
 	d.backend.(*memoryFS).usageDelay.Store(int64(delay))
@@ -74,6 +98,7 @@ func (d *Disk) cloneMemory(cloneNode func(*inode) *inode) *Disk {
 		return clones[original]
 	}
 	cloned := &memoryFS{root: cloneTree(memory.root), locks: map[string]bool{}, capacity: memory.capacity, foreignBytes: memory.foreignBytes}
+	cloned.enforcesCapacity = memory.enforcesCapacity
 	return newDisk("/", cloned)
 }
 
@@ -90,6 +115,27 @@ type memoryFS struct {
 	usageDelay atomic.Int64
 	// capacity replaces memoryCapacity unless it is 0, and foreignBytes count as used. Both are under mutex.
 	capacity, foreignBytes uint64
+	// maxInodeCount is 0 for no limit. These two are under mutex too.
+	maxInodeCount    uint64
+	enforcesCapacity bool
+}
+
+func (m *memoryFS) getInodeUsage() (totalCount, availableCount uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.maxInodeCount == 0 {
+		return 0, 0
+	}
+	return m.maxInodeCount, m.maxInodeCount - min(m.maxInodeCount, m.root.countInodes())
+}
+
+// checkGrowthLocked returns ENOSPC if node cannot grow to length.
+func (m *memoryFS) checkGrowthLocked(node *inode, length int) error {
+	growth := length - len(node.data)
+	if m.enforcesCapacity && growth > 0 && m.root.countBytes()+m.foreignBytes+uint64(growth) > cmp.Or(m.capacity, memoryCapacity) {
+		return syscall.ENOSPC
+	}
+	return nil
 }
 
 // entry is a name in a directory. Its node is nil if the name does not exist.
@@ -142,7 +188,7 @@ func (m *memoryFS) open(name string, mode OpenMode) (opened vfs.File, err error)
 			return syscall.EISDIR
 		}
 		if found.node == nil || mode == Create {
-			if m.lacksInodes.Load() {
+			if m.lacksInodes.Load() || m.maxInodeCount > 0 && m.root.countInodes() >= m.maxInodeCount {
 				return syscall.ENOSPC
 			}
 			found.node = &inode{}

@@ -113,6 +113,14 @@ func (n *inode) countBytes() uint64 {
 	return total
 }
 
+func (n *inode) countInodes() uint64 {
+	total := uint64(1)
+	for _, child := range n.children {
+		total += child.countInodes()
+	}
+	return total
+}
+
 func (n *inode) getInfo(name string) vfs.FileInfo {
 	info := memoryFileInfo{node: n, name: name, size: int64(len(n.data)), mode: 0o644}
 	if n.isDirectory() {
@@ -188,8 +196,12 @@ func (f *memoryFile) Read(buffer []byte) (int, error) {
 }
 
 func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
+	var spaceError error
 	err = f.access(true, func() {
 		end := int(offset) + len(data)
+		if spaceError = f.owner.checkGrowthLocked(f.node, end); spaceError != nil {
+			return
+		}
 		f.node.data = resize(f.node.data, max(len(f.node.data), end))
 		count = copy(f.node.data[offset:], data)
 		f.node.markDirty(int(offset), end)
@@ -197,7 +209,7 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 			return !f.owner.isRemappingDisabled.Load() && offset <= sector && sector+Alignment <= int64(end)
 		})
 	})
-	return count, err
+	return count, errors.Join(err, spaceError)
 }
 
 // Write first reads a partial block that it extends, as the kernel does if that is not in the page cache.

@@ -27,7 +27,9 @@ func GetClientHeadroom(totalBytes uint64) uint64 { return GetReserve(totalBytes)
 func GetMoveReserve(totalBytes uint64) uint64 { return GetReserve(totalBytes) * 3 / 2 }
 
 // IsFull reports whether the disk lacks the bytes for new objects.
-func (u Usage) IsFull() bool { return u.AvailableBytes+u.BorrowedBytes < GetReserve(u.TotalBytes) }
+func (u Usage) IsFull() bool {
+	return u.UsesBallast || u.AvailableBytes+u.BorrowedBytes < GetReserve(u.TotalBytes)
+}
 
 // getMaxBorrowedBytes keeps IsFull true within the journal's reserve, and lets clients add at most GetClientHeadroom to a reserve in use.
 func (u Usage) getMaxBorrowedBytes() uint64 {

@@ -44,7 +44,7 @@ type database struct {
 }
 
 func openDatabase(config *Config, onFailure func(error)) (*database, error) {
-	guard := &guardedFS{FS: config.Disk.FS(), onFailure: onFailure}
+	guard := &guardedFS{FS: config.Disk.FS(), getSpace: config.Disk.GetJournalSpace, onFailure: onFailure}
 	options := &pebble.Options{
 		FS:                          guard,
 		Logger:                      pebbleLogger{config.Logger, onFailure},
@@ -55,12 +55,12 @@ func openDatabase(config *Config, onFailure func(error)) (*database, error) {
 		MemTableSize:                uint64(config.MemtableBytes),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       2 * compactionSublevelCount,
-		L0StopWritesThreshold:       100,
+		L0StopWritesThreshold:       1000, // Flushes are small and frequent while compactions lack space.
 		LBaseMaxBytes:               256 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, errCompactionDeferred) {
 					onFailure(classifyError(err))
 					guard.isDiscarding.Store(true) // Ends the retries of a flush whose directory is gone.
 				}

@@ -196,6 +196,7 @@ func (g *group) tick() {
 		g.enqueueMark()
 	}
 	g.tickDivergence()
+	g.updateLacksSpace()
 	g.confirmContact()
 	if len(g.applyQueue) > 0 {
 		signal(g.wake)

@@ -28,10 +28,13 @@ const (
 // The store acknowledges nothing after onFailure, so the false successes mislead nobody.
 type guardedFS struct {
 	vfs.FS
+	getSpace     func() disk.JournalSpace
 	onFailure    func(error)
 	isDiscarding atomic.Bool
 	// isOpen is set once the database has opened. Until then, a refused read would count as corruption.
 	isOpen atomic.Bool
+	// lastDeferral is when a compaction last got errCompactionDeferred, or nil.
+	lastDeferral atomic.Pointer[time.Time]
 	// syncedManifest is the part of the newest manifest that is known to have been intact.
 	syncedManifest atomic.Pointer[manifestPrefix]
 }
@@ -91,6 +94,20 @@ func (g *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 }
 
 func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category != compactionWriteCategory {
+		return g.createFile(name, category)
+	}
+	if g.hasDeferredCompaction(compactionRetryDelay) {
+		time.Sleep(compactionRetryDelay)
+	}
+	file, err := g.createFile(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return &compactionOutput{File: file, guard: g}, nil
+}
+
+func (g *guardedFS) createFile(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return g.guardOpen(func() (vfs.File, error) {
 		file, err := g.FS.Create(name, category)
 		if err == nil && strings.HasPrefix(g.PathBase(name), manifestNamePrefix) {

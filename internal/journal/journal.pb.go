@@ -1445,8 +1445,10 @@ type StoreLatencies struct {
 	StallNanoseconds int64 `protobuf:"varint,4,opt,name=stall_nanoseconds,json=stallNanoseconds,proto3" json:"stall_nanoseconds,omitempty"`
 	// The longest time for which no voter of some zone has answered a ping, at most 3 s. 0 if unknown.
 	ZoneSilenceNanoseconds int64 `protobuf:"varint,5,opt,name=zone_silence_nanoseconds,json=zoneSilenceNanoseconds,proto3" json:"zone_silence_nanoseconds,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Store.LacksSpace. Protocol version 4 omits and ignores it.
+	LacksSpace    bool `protobuf:"varint,6,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreLatencies) Reset() {
@@ -1512,6 +1514,13 @@ func (x *StoreLatencies) GetZoneSilenceNanoseconds() int64 {
 		return x.ZoneSilenceNanoseconds
 	}
 	return 0
+}
+
+func (x *StoreLatencies) GetLacksSpace() bool {
+	if x != nil {
+		return x.LacksSpace
+	}
+	return false
 }
 
 // SnapshotRequest is one step of a snapshot: an offer without a file, each file, then the commit.
@@ -2031,13 +2040,15 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x1f\n" +
 	"\vfloor_index\x18\x03 \x01(\x04R\n" +
 	"floorIndex\x12\x16\n" +
-	"\x06roster\x18\x04 \x03(\rR\x06roster\"\x8b\x02\n" +
+	"\x06roster\x18\x04 \x03(\rR\x06roster\"\xac\x02\n" +
 	"\x0eStoreLatencies\x124\n" +
 	"\x16round_trip_nanoseconds\x18\x01 \x01(\x03R\x14roundTripNanoseconds\x12)\n" +
 	"\x10sync_nanoseconds\x18\x02 \x01(\x03R\x0fsyncNanoseconds\x121\n" +
 	"\x14queueing_nanoseconds\x18\x03 \x01(\x03R\x13queueingNanoseconds\x12+\n" +
 	"\x11stall_nanoseconds\x18\x04 \x01(\x03R\x10stallNanoseconds\x128\n" +
-	"\x18zone_silence_nanoseconds\x18\x05 \x01(\x03R\x16zoneSilenceNanoseconds\"\xcd\x01\n" +
+	"\x18zone_silence_nanoseconds\x18\x05 \x01(\x03R\x16zoneSilenceNanoseconds\x12\x1f\n" +
+	"\vlacks_space\x18\x06 \x01(\bR\n" +
+	"lacksSpace\"\xcd\x01\n" +
 	"\x0fSnapshotRequest\x12\x19\n" +
 	"\bto_store\x18\x01 \x01(\x04R\atoStore\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\x04R\n" +

@@ -419,6 +419,7 @@ func (m *StoreLatencies) CloneVT() *StoreLatencies {
 	r.QueueingNanoseconds = m.QueueingNanoseconds
 	r.StallNanoseconds = m.StallNanoseconds
 	r.ZoneSilenceNanoseconds = m.ZoneSilenceNanoseconds
+	r.LacksSpace = m.LacksSpace
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1246,6 +1247,9 @@ func (this *StoreLatencies) EqualVT(that *StoreLatencies) bool {
 		return false
 	}
 	if this.ZoneSilenceNanoseconds != that.ZoneSilenceNanoseconds {
+		return false
+	}
+	if this.LacksSpace != that.LacksSpace {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2714,6 +2718,16 @@ func (m *StoreLatencies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksSpace {
+		i--
+		if m.LacksSpace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ZoneSilenceNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ZoneSilenceNanoseconds))
 		i--
@@ -3627,6 +3641,9 @@ func (m *StoreLatencies) SizeVT() (n int) {
 	}
 	if m.ZoneSilenceNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ZoneSilenceNanoseconds))
+	}
+	if m.LacksSpace {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7056,6 +7073,26 @@ func (m *StoreLatencies) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksSpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksSpace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11154,6 +11191,26 @@ func (m *StoreLatencies) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksSpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksSpace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

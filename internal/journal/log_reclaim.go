@@ -35,6 +35,7 @@ func (r *logReclaimer) run() error {
 	defer ticker.Stop()
 	r.lastFlush = time.Now()
 	signal(r.spare.taken)
+	wasSpaceLow := false
 	for {
 		var err error
 		select {
@@ -45,9 +46,16 @@ func (r *logReclaimer) run() error {
 			err = r.spare.supply(r.store.ctx, r.takeReusable())
 		case <-ticker.C:
 			err = r.reclaimSegments()
-			if err == nil && len(r.reusablePaths) > 0 && time.Since(r.lastSupply) > maxReuseDelay {
+			isSpaceLow := getSegmentLimit(r.spare.files.disk, r.spare.maxBytes) < r.spare.maxBytes
+			if err == nil && len(r.reusablePaths) > 0 && (isSpaceLow || time.Since(r.lastSupply) > maxReuseDelay) {
 				err = r.spare.files.disk.FS().Remove(r.takeReusable())
 			}
+			if isSpaceLow {
+				ticker.Reset(lowSpaceMaintenanceInterval)
+			} else if wasSpaceLow {
+				ticker.Reset(maintenanceInterval)
+			}
+			wasSpaceLow = isSpaceLow
 		}
 		if err != nil {
 			return err
@@ -109,7 +117,7 @@ func (s *Store) releaseSegments(durable map[topology.ShardID]*ShardState) (obsol
 	}
 	for len(queue.segments) > 1 {
 		oldest := queue.segments[0]
-		isOverLimit = totalBytes > s.config.RetainedLogBytes
+		isOverLimit = totalBytes > s.getRetainedLimit()
 		for _, group := range s.groups {
 			if isOverLimit {
 				group.moveUnappliedEntries(oldest.segment)

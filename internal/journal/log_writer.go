@@ -43,7 +43,7 @@ type logWriter struct {
 
 func (w *logWriter) appendFrame(frame *LogFrame) (frameLocation, error) {
 	payloadBytes := frame.SizeVT()
-	if w.active.length+int64(getFrameLength(payloadBytes)) > w.activeLimit {
+	if w.active.length+int64(getFrameLength(payloadBytes)) > getSegmentLimit(w.files.disk, w.activeLimit) {
 		if err := w.startSegment(); err != nil {
 			return frameLocation{}, err
 		}
@@ -155,7 +155,7 @@ func (s *spareSegment) take(segmentPath string) (int64, error) {
 
 // supply makes the file ready. reusablePath, if not empty, is a full-sized obsolete segment.
 func (s *spareSegment) supply(ctx context.Context, reusablePath string) error {
-	size := s.nextBytes
+	size := getSegmentLimit(s.files.disk, s.nextBytes)
 	s.nextBytes = min(2*size, s.maxBytes)
 	if reusablePath != "" {
 		if err := s.files.disk.FS().Rename(reusablePath, s.getPath()); err != nil {
@@ -173,6 +173,7 @@ func (s *spareSegment) supply(ctx context.Context, reusablePath string) error {
 		if _, err = file.WriteAt(zeros, offset); offset > 0 && !clock.Sleep(ctx, zeroingPause) {
 			return file.Close()
 		}
+		size = getSegmentLimit(s.files.disk, size)
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err

@@ -29,8 +29,9 @@ type Replica struct {
 	roster          atomic.Pointer[[]topology.NodeID]
 	sharedReadCount atomic.Uint64
 	// sizeBytes is 0 until the first estimate.
-	sizeBytes atomic.Uint64
-	load      loadMeter
+	sizeBytes  atomic.Uint64
+	lacksSpace atomic.Bool
+	load       loadMeter
 }
 
 func newReplica(g *group, shard *topology.Shard) *Replica {

@@ -155,6 +155,7 @@ func selectLatency(samples []latencySample, index int) int64 {
 func (s *Store) measureLatencies() {
 	s.latencyMeter.update(s.now)
 	s.latencyMeter.latencies.ZoneSilenceNanoseconds = int64(s.measureZoneSilence())
+	s.latencyMeter.latencies.LacksSpace = s.LacksSpace()
 	// An idle store does not measure stalls, which costs a wake-up for each probe.
 	stall, shouldStart := s.stallMeter.update(s.now, len(s.latencyMeter.syncs) > 0)
 	if s.latencyMeter.latencies.StallNanoseconds = stall; shouldStart {

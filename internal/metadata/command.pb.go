@@ -175,6 +175,8 @@ const (
 	// Another attempt of the client's call has its result, which QUERY_REQUEST_RESULT returns.
 	Status_STATUS_CALL_DECIDED           Status = 24
 	Status_STATUS_VERSIONING_NOT_ENABLED Status = 25
+	// The leader has not proposed the command, because the voters have space only for deletions. Protocol version 4 takes it for an unknown outcome.
+	Status_STATUS_JOURNAL_FULL Status = 48
 )
 
 // Enum value maps for Status.
@@ -201,6 +203,7 @@ var (
 		19: "STATUS_BELOW_REVOCATION_FLOOR",
 		24: "STATUS_CALL_DECIDED",
 		25: "STATUS_VERSIONING_NOT_ENABLED",
+		48: "STATUS_JOURNAL_FULL",
 	}
 	Status_value = map[string]int32{
 		"STATUS_OK":                     0,
@@ -224,6 +227,7 @@ var (
 		"STATUS_BELOW_REVOCATION_FLOOR": 19,
 		"STATUS_CALL_DECIDED":           24,
 		"STATUS_VERSIONING_NOT_ENABLED": 25,
+		"STATUS_JOURNAL_FULL":           48,
 	}
 )
 
@@ -989,7 +993,7 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\x1fOPERATION_MOVE_LOCATED_SEGMENTS\x10\x15\x12\x1f\n" +
 	"\x1bOPERATION_STORE_CALL_RESULT\x10\x18\x12!\n" +
 	"\x1dOPERATION_EXPIRE_CALL_RESULTS\x10\x19\x12\x1c\n" +
-	"\x18OPERATION_EXPIRE_VERSION\x10(*\xb9\x04\n" +
+	"\x18OPERATION_EXPIRE_VERSION\x10(*\xd2\x04\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x16\n" +
 	"\x12STATUS_WRONG_SHARD\x10\x01\x12\x1a\n" +
@@ -1012,7 +1016,8 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\x16STATUS_INVALID_REQUEST\x10\x11\x12!\n" +
 	"\x1dSTATUS_BELOW_REVOCATION_FLOOR\x10\x13\x12\x17\n" +
 	"\x13STATUS_CALL_DECIDED\x10\x18\x12!\n" +
-	"\x1dSTATUS_VERSIONING_NOT_ENABLED\x10\x19B.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
+	"\x1dSTATUS_VERSIONING_NOT_ENABLED\x10\x19\x12\x17\n" +
+	"\x13STATUS_JOURNAL_FULL\x100B.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_command_proto_rawDescOnce sync.Once

@@ -35,6 +35,8 @@ var (
 	// ErrUnavailable means that no leader answered before the context ended.
 	ErrUnavailable = errors.New("shard is unavailable")
 	ErrOverloaded  = errors.New("shard is overloaded")
+	// ErrJournalFull means that the shard's voters have space only for deletions.
+	ErrJournalFull = errors.New("journal stores of the shard lack space")
 )
 
 // ErrShardOutage is an ErrUnavailable without a wait.
@@ -71,6 +73,7 @@ var statusErrors = map[Status]error{
 	Status_STATUS_INVALID_REQUEST:     errInvalidRequest,
 
 	Status_STATUS_BELOW_REVOCATION_FLOOR: ErrBelowRevocationFloor,
+	Status_STATUS_JOURNAL_FULL:           ErrJournalFull,
 	Status_STATUS_CALL_DECIDED:           ErrCallDecided,
 	Status_STATUS_VERSIONING_NOT_ENABLED: ErrVersioningNotEnabled,
 }

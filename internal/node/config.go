@@ -44,6 +44,8 @@ type Config struct {
 	JournalDisk *disk.Disk
 	// MarkerDisk is journal.Config.MarkerDisk.
 	MarkerDisk *disk.Disk
+	// KeepsBallast allocates a ballast on each disk. 'tyto server' always sets it. On memory disks it costs 4 MiB for each node.
+	KeepsBallast bool
 
 	Network          rpc.Network
 	ListenAddress    string

@@ -103,6 +103,7 @@ func (n *Node) start(inherited inheritance) (err error) {
 	n.identity.clusterID = cmp.Or(n.identity.clusterID, savedMap.GetClusterId())
 	n.writeLabels()
 	n.stores = journalstore.NewManager(n.buildStoreManagerConfig(), savedMap.FindNodeByName(n.identity.name))
+	n.startBallastLoops()
 	joiner := control.NewJoiner(n.transport, n.identity.name, n.identity.clusterID, n.incarnation, n.config.Join)
 	state := n.loadIncarnationState(savedMap).Merge(inherited.state)
 	kept, err := n.stores.SelectKeptStore(state.GetHighest())

@@ -41,23 +41,6 @@ func TestKnownIssueZoneAndTwoJournalDisksStopTheShards(t *testing.T) {
 	})
 }
 
-func TestKnownIssueJournalsWithoutFreeSpaceRefuseDeletions(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		setFull := func(isFull bool) {
-			for _, running := range cluster.nodes {
-				for _, device := range running.disks {
-					device.SetFull(isFull)
-				}
-			}
-		}
-		cluster.createOneObject()
-		setFull(true)
-		knownissue.ExpectFailure(t, cluster.deleteOneObject())
-		setFull(false)
-		cluster.waitUntil(cluster.deleteOneObject)
-	})
-}
-
 // checkStatusContains returns an error if the JSON of the status lacks expected.
 func (c *testCluster) checkStatusContains(expected string) error {
 	status, err := admin.GetStatus(c.t.Context(), c.nodes["c3"])

@@ -130,7 +130,7 @@ func toStorageFailure(err error) error {
 		return ErrOverloaded.withCause(err)
 	case errors.Is(err, metadata.ErrEncryptionRequired):
 		return ErrUnavailable.withMessage("The bucket became encrypted by default during the upload; retry the request.")
-	case errors.Is(err, extent.ErrClusterFull):
+	case errors.Is(err, extent.ErrClusterFull), errors.Is(err, metadata.ErrJournalFull):
 		return ErrClusterFull.withCause(err)
 	case errors.Is(err, extent.ErrCorrupt):
 		return ErrInternal.withCause(err)

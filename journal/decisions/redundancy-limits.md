@@ -11,7 +11,7 @@
 | Unread damage waits for the scrub, and a down zone's copies for 2 h | No bug: `TestObjectWithUnnoticedDamageSurvivesTheLossOfAZoneAndADisk` | Five copies cover one damaged replica besides a zone and a disk, and a third copy is made at once |
 | Two directories on one disk count as two disks | `TestKnownIssueDirectoriesOfOneFileSystemCountAsSeparateDisks` | A write uses both only if fewer than two zones have two writable nodes. A refusal would stop `tyto dev`, and miss partitions of one device |
 | A dishonest fsync; `--fault-injection` | No bug | A process cannot detect the first, and the second is off by default |
-| A journal without a free byte refuses DELETE | `TestKnownIssueJournalsWithoutFreeSpaceRefuseDeletions` | A deletion must be logged. Replicas leave the journal its reserve, but its own growth and other programs do not |
+| A journal without a free byte refuses DELETE | [Fixed later](ballast.md) | A deletion must be logged. Replicas leave the journal its reserve, but its own growth and other programs do not |
 | Nothing names the objects of a lost block, or the writes of a divergence | [Fixed later](naming-lost-objects.md) | It needed a new command |
 | A scrub does not count damage behind a read that timed out | [Fixed later](../bugs/scrub-misses-damage-behind-timeout.md) | The unit is rewritten unread, so it is intact afterwards. Counting every timeout reported damage after each pause |
 | `healthy` with a failed disk that has been repaired around | No bug | It means nine voters and five copies, and the status lists the disk |

@@ -228,7 +228,7 @@ func (v *volume) fence(id extent.ID) (uint64, error) {
 		v.appendFiles.take(id).close()
 	}
 	path := v.getPath(id) + fenceSuffix
-	marker, err := v.device.OpenFile(path, disk.ReadWrite)
+	marker, err := v.device.OpenFile(path, disk.ReadWrite|disk.SpareInodes)
 	if errors.Is(err, disk.ErrFull) && v.device.FS().Link(v.device.Join(spareFenceName), path) == nil {
 		marker, err = v.device.OpenFile(path, disk.ReadWrite)
 	}

@@ -168,6 +168,8 @@ func (w *write) getError(index int, attemptErr error) error {
 		return fmt.Errorf("%w: %s", metadata.ErrOutcomeUnknown, attemptErr.Error())
 	case status.NeedsOtherLeader():
 		return attemptErr
+	case status == metadata.Status_STATUS_JOURNAL_FULL && w.mayBeApplied:
+		return fmt.Errorf("%w: the retry was refused for lack of space", metadata.ErrOutcomeUnknown)
 	case status == metadata.Status_STATUS_OVERLOADED && w.mayBeApplied:
 		return fmt.Errorf("%w: the retry was refused for overload", metadata.ErrOutcomeUnknown)
 	}

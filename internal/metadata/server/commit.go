@@ -58,6 +58,10 @@ func (s *Server) serveCommit(_ rpc.Peer, request *metadata.CommitRequest, reply 
 		finish(nil, journal.ErrOverloaded)
 		return
 	}
+	if shard.replica.LacksSpace() {
+		s.proposeWithoutGrowth(shard.replica, term, request.Batch, finish)
+		return
+	}
 	s.gate.propose(shard.replica, term, summary.KeyHashes, request.Batch, finish)
 }
 

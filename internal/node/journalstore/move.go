@@ -3,8 +3,12 @@ package journalstore
 import (
 	"context"
 	"errors"
+	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tyto-store/tyto/internal/disk"
 )
 
 // moveStoreToJournalDisk moves a closed store from a data disk, where it is after the journal disk was full
@@ -15,11 +19,27 @@ func (m *Manager) moveStoreToJournalDisk(ctx context.Context) {
 	}
 }
 
+// errLowSpace closes a store that listSpaciousDisks has a destination for.
+var errLowSpace = errors.New("the journal store is using its ballast")
+
+// listSpaciousDisks returns the other disks that stay writable with source and its ballast, so that the store does not move back.
+func (m *Manager) listSpaciousDisks(source *Directory) []*Disk {
+	space := source.Disk.GetJournalSpace()
+	storeBytes, err := source.Disk.SumFileBytes(source.GetPath(), math.MaxUint64)
+	if err != nil {
+		return nil
+	}
+	return slices.DeleteFunc(m.listWorkingDisks(), func(target *Disk) bool {
+		usage, err := target.Usage()
+		return target == source.Disk || err != nil || usage.AvailableBytes <= 2*storeBytes+space.RequiredBytes+disk.GetMoveReserve(usage.TotalBytes)
+	})
+}
+
 // moveStore copies the closed store to the first of targets that has room for it and a quarter more, and reports
 // whether it did. The store keeps its identity, so no shard loses a voter, even if all nodes move at once.
 func (m *Manager) moveStore(ctx context.Context, targets []*Disk) bool {
 	source := m.directory.Load()
-	storeBytes, err := sumFileBytes(source.Disk.FS(), source.GetPath())
+	storeBytes, err := source.Disk.SumFileBytes(source.GetPath(), math.MaxUint64)
 	if err != nil {
 		m.config.Logger.Warn("cannot measure the journal store", "path", source.GetPath(), "error", err)
 		return false
@@ -77,20 +97,4 @@ func (m *Manager) removeMovedCopies(current *Directory) {
 			m.config.Logger.Info("deleting the source of a moved journal store", "path", directory.GetPath(), "error", errors.Join(m.removeMarker(directory), directory.remove()))
 		}
 	}
-}
-
-func sumFileBytes(files vfs.FS, path string) (totalBytes uint64, err error) {
-	info, err := files.Stat(path)
-	if err != nil {
-		return 0, err
-	}
-	if !info.IsDir() {
-		return uint64(info.Size()), nil
-	}
-	names, err := files.List(path)
-	for _, name := range names {
-		childBytes, childErr := sumFileBytes(files, files.PathJoin(path, name))
-		totalBytes, err = totalBytes+childBytes, errors.Join(err, childErr)
-	}
-	return totalBytes, err
 }

@@ -47,6 +47,10 @@ func (m *Manager) keepStoreOpen(ctx context.Context) {
 			m.directory.Store(nil)
 			continue
 		}
+		if errors.Is(err, errLowSpace) {
+			m.moveStore(ctx, m.listSpaciousDisks(directory))
+			continue
+		}
 		if err == nil || ctx.Err() != nil {
 			continue
 		}
@@ -107,7 +111,7 @@ func (m *Manager) waitForShardLeaders(ctx context.Context) bool {
 	return false
 }
 
-// runStore returns when the store fails, when ctx ends, or with nil when a shard needs another store of the node.
+// runStore returns when the store fails or must move, when ctx ends, or with nil when a shard needs another store of the node.
 func (m *Manager) runStore(ctx context.Context, directory *Directory) error {
 	if err := directory.Disk.Err(); err != nil {
 		return err
@@ -142,6 +146,10 @@ func (m *Manager) runStore(ctx context.Context, directory *Directory) error {
 			m.isStoreDown.Store(false)
 			if hasOldStores && m.selectNeededStore(ctx) {
 				return nil
+			}
+			isSpaceLow := directory.Disk.GetJournalSpace().IsLow() || store.LacksSpace()
+			if isSpaceLow && len(m.listSpaciousDisks(directory)) > 0 {
+				return errLowSpace
 			}
 		}
 	}

@@ -45,32 +45,59 @@ func (c *expiryCluster) restartWith(change func(*Config)) {
 	}
 }
 
+// skipIdleEpochs restarts all nodes, which resets their clocks.
+func (c *expiryCluster) skipIdleEpochs() {
+	c.restartWith(func(config *Config) { config.EpochInterval = time.Millisecond })
+	for lastEpoch := c.getView("a1").Snapshot().Epoch + expiry.MinIdleEpochs; c.getView("a1").Snapshot().Epoch <= lastEpoch; {
+		c.runFor(time.Second)
+	}
+	c.restartWith(func(config *Config) { config.EpochInterval = 0 })
+}
+
+func (c *expiryCluster) uploadPart(upload object.UploadName) {
+	input := object.UploadPartInput{UploadName: upload, PartNumber: 1, Payload: object.Payload{Data: []byte("content")}}
+	_, err := c.getObjects("a1").UploadPart(c.t.Context(), input)
+	require.NoError(c.t, err)
+}
+
+func (c *expiryCluster) setLongUploadRule(prefix string) error {
+	// The days of the rules are short, and those of UploadLifetime are not.
+	ruleDays := int32(2 * expiry.UploadLifetime / expiryDay)
+	rule := &lifecycle.Rule{Id: "rule", IsEnabled: true, Prefix: &prefix, AbortUploadDays: &ruleDays}
+	return c.getObjects("b1").SetLifecycle(c.t.Context(), "bucket", &lifecycle.Configuration{Rules: []*lifecycle.Rule{rule}})
+}
+
 func TestIdleUploadIsAbortedOnlyWithoutARule(t *testing.T) {
 	runWithExpiry(t, coherence.ModeQuorum, func(t *testing.T, cluster *expiryCluster) {
-		// The days of the rules are short, and those of UploadLifetime are not.
-		ruleDays := int32(2 * expiry.UploadLifetime / expiryDay)
-		cluster.setRules(&lifecycle.Rule{Prefix: new("ruled"), AbortUploadDays: &ruleDays})
+		require.NoError(t, cluster.setLongUploadRule("ruled"))
 		active := cluster.createUpload("bucket", "active")
-		cluster.createUpload("bucket", "idle")
+		cluster.uploadPart(cluster.createUpload("bucket", "idle"))
 		cluster.createUpload("bucket", "ruled")
 		cluster.stepClocks(nineNodes, expiry.UploadLifetime+time.Minute)
 		require.Equal(t, []string{"active", "idle", "ruled"}, cluster.listUploadsAfterSweep(), "no epoch has passed")
 
-		cluster.restartWith(func(config *Config) { config.EpochInterval = time.Millisecond })
-		for lastEpoch := cluster.getView("a1").Snapshot().Epoch + expiry.MinIdleEpochs; cluster.getView("a1").Snapshot().Epoch <= lastEpoch; {
-			cluster.runFor(time.Second)
-		}
-		cluster.restartWith(func(config *Config) { config.EpochInterval = 0 })
+		cluster.skipIdleEpochs()
 		require.Equal(t, []string{"active", "idle", "ruled"}, cluster.listUploadsAfterSweep(), "the restart has reset the clocks")
 
 		cluster.stepClocks(nineNodes, expiry.UploadLifetime-time.Hour)
 		cluster.runFor(5 * time.Second)
-		_, err := cluster.getObjects("a1").UploadPart(t.Context(), object.UploadPartInput{UploadName: active, PartNumber: 1})
-		require.NoError(t, err)
+		cluster.uploadPart(active)
 		cluster.stepClocks(nineNodes, 2*time.Hour)
 		require.Equal(t, []string{"active", "ruled"}, cluster.listUploadsAfterSweep())
 		expected := expiryAuditLine{Operation: "ExpireMultipartUpload", Bucket: "bucket", Key: "idle", Status: 204}
 		require.Equal(t, []expiryAuditLine{expected}, cluster.takeAuditLines())
+	})
+}
+
+func TestRuleThatIsStoredDuringASweepProtectsAnIdleUpload(t *testing.T) {
+	runWithExpiry(t, coherence.ModeQuorum, func(t *testing.T, cluster *expiryCluster) {
+		cluster.createUpload("bucket", "idle")
+		cluster.skipIdleEpochs()
+		cluster.runBeforeCommit(func() {
+			cluster.stepClocks(nineNodes, expiry.UploadLifetime+time.Hour)
+			cluster.runFor(30 * time.Second)
+		}, func() error { return cluster.setLongUploadRule("idle") })
+		require.Equal(t, []string{"idle"}, cluster.listUploadsAfterSweep())
 	})
 }
 

@@ -61,6 +61,8 @@ const (
 	FeatureChangeBudget
 	// FeatureSessionTimes is the floors of sessions that are times, and the eviction by age.
 	FeatureSessionTimes
+	// FeatureIdleAbortGenerations is the check of the bucket's generation in the abort of an idle upload.
+	FeatureIdleAbortGenerations
 	featureCount
 )
 
@@ -89,6 +91,8 @@ var featureVersions = [featureCount]uint32{
 	FeatureCallResults:         5,
 	FeatureVersionConditions:   5,
 	FeatureChangeBudget:        5,
+
+	FeatureIdleAbortGenerations: 5,
 }
 
 // GetVersion returns the first protocol version that has the feature.

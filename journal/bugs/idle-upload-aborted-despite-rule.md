@@ -13,5 +13,9 @@ so a rule that is stored meanwhile protects the upload. Teaching compaction to r
 The default of 7 idle days stays for uploads without a rule. Without it, the parts of crashed clients would never be freed, which the manual has promised since 0.1.
 The counter keeps its name, `tyto_compaction_expired_uploads_total`, for existing dashboards.
 
-**Tests.** `TestIdleUploadIsAbortedOnlyWithoutARule`, which fails with the failpoint `abort-idle-upload-under-rule`, and `TestUploadsOfADeletedBucketAreAbortedUnlessLifecycleIsPaused`.
+**The first fix was incomplete.** The sweep sent the bucket's generation, but the shard ignored it in every command with `IdleSince`, an exception for the uploads of deleted buckets.
+A second tester stored a rule during a sweep, and lost over 700 uploads in 3 of 3 runs. The claim above had no test. The exception now covers only deleted buckets and commands of 0.4,
+and the sweep waits for the end of an upgrade. That tester also saw that the new tests aborted no upload with a part, as the former ones had; they do again.
+
+**Tests.** `TestRuleThatIsStoredDuringASweepProtectsAnIdleUpload`; `TestIdleUploadIsAbortedOnlyWithoutARule`, which fails with the failpoint `abort-idle-upload-under-rule`, and `TestUploadsOfADeletedBucketAreAbortedUnlessLifecycleIsPaused`.
 They run whole nodes, and replace two tests of the former sweep, with the same cases: too few epochs, too little time, a recent part and a deleted bucket.

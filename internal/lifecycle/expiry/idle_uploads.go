@@ -13,6 +13,7 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 const (
@@ -93,6 +94,9 @@ func (s *Service) abortIdleUploads(ctx context.Context, rows []*metadata.KeyValu
 
 // abortUploadsWithoutRule commits under the configuration of bucket, so a rule that is added meanwhile holds.
 func (s *Service) abortUploadsWithoutRule(ctx context.Context, bucket *metadata.Bucket, rows []*metadata.KeyValue, now int64) error {
+	if !s.config.View.Snapshot().Supports(topology.FeatureIdleAbortGenerations) {
+		return nil
+	}
 	policy, err := s.parsePolicy(bucket)
 	if err != nil {
 		return err

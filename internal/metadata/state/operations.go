@@ -110,7 +110,7 @@ func findOperation(command *metadata.Command) (*operation, error) {
 
 func (s *Machine) execute(batch journal.Batch, operation *operation, command *metadata.Command) (metadata.Status, error) {
 	scope := operation.scope
-	if command.IdleSince != nil {
+	if isAllowedInClosedBucket(command) {
 		scope = min(scope, scopeMaintenance)
 	}
 	bucketID, isObjectKey := keys.GetBucketID(command.Key)

@@ -8,6 +8,7 @@ import (
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 func (s *Machine) createUpload(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
@@ -127,10 +128,22 @@ func (s *Machine) abortUpload(batch journal.Batch, command *metadata.Command) (m
 	return metadata.Status_STATUS_OK, s.deleteUpload(batch, command, nil)
 }
 
+// precedesNoTime is true for the IdleSince of an upload in a deleted bucket.
+func precedesNoTime(idleSince *metadata.ActivityTime) bool {
+	return !idleSince.IsBefore(math.MaxInt64, math.MaxUint32)
+}
+
+// isAllowedInClosedBucket is true for the abort of an upload in a deleted bucket, and for every abort of an idle upload by
+// release 0.4, which names no generation.
+func isAllowedInClosedBucket(command *metadata.Command) bool {
+	return command.IdleSince != nil &&
+		(precedesNoTime(command.IdleSince) || command.ProtocolVersion < topology.FeatureIdleAbortGenerations.GetVersion())
+}
+
 // isUploadActive reports whether upload was created, or got a part, after command.IdleSince. It reads no part
 // if IdleSince is absent or, as in a deleted bucket, precedes no time.
 func isUploadActive(reader journal.Reader, command *metadata.Command, upload *metadata.Upload) (isActive bool, err error) {
-	if command.IdleSince == nil || !command.IdleSince.IsBefore(math.MaxInt64, math.MaxUint32) {
+	if command.IdleSince == nil || precedesNoTime(command.IdleSince) {
 		return false, nil
 	}
 	isActive = command.IdleSince.IsBefore(upload.CreatedTime, upload.Epoch)

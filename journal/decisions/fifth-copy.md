@@ -26,6 +26,23 @@ A disk that is merely slower than the others is avoided by the same rules as tho
 The first version waited the whole time also for a disk that was known to be slow. With a paused zone, a large write then took 800 ms: 400 for the silent write replicas, and 400 for a fifth copy in the same zone.
 Not waiting at all for such a disk would give up the fifth copy whenever noise has marked a whole zone as slow. So it gets 20 ms.
 
+After one timeout, no write waited for that disk until the extent closed. That was meant to be brief, since the stream takes another extent. But when a whole zone is marked as slow, no other extent is better:
+a tester (a model) saw 56 of 56 writes with four copies, 4 to 12 s after the zone had recovered. Now each successful append makes writes wait again, which costs at most one timeout for each append to a slow disk.
+`TestWritesWaitForTheFifthCopyAgainOnceASlowZoneHasRecovered` shows it.
+
+## Cost
+
+Nine nodes on one disk, the commit before the change and the change alternately. The host took CPUs away in three of the six runs (marked), so only the other three say much. Design A was not timed.
+
+| | Before | After |
+|---|---|---|
+| Peak of the mixed load, requests/s | 53,646\*, 93,465\*, 133,882 | 88,801\*, 144,096, 107,648 |
+| PUT p99 at 30,000 requests/s, ms | 158\*, 88.6\*, 24.8 | 61.7\*, 21.6, 26.1 |
+| One client, PUTs/s | 202\*, 159\*, 205 | 70\*, 197, 155 |
+| Large objects, requests/s | 12.5\*, 51\*, 10.7 | 32.7\*, 40.7, 15.5 |
+
+A lone client loses between 4% and 24%: one more append in series. The other differences are within the noise.
+
 ## Tests that had to change
 
 About 20 tests of the seal wrote two batches and killed the gateway at once, and relied on the fifth copy not existing yet. Their helper now empties it, which gives the same files.

@@ -30,7 +30,7 @@ type asyncReplica struct {
 	sender          sync.WaitGroup
 	// acknowledgedLength is the length that disk has synced.
 	acknowledgedLength atomic.Uint64
-	// isLate is set once a wait has timed out. No further write waits for this replica.
+	// isLate is set from the timeout of a wait until an append succeeds. No write waits for this replica meanwhile.
 	isLate atomic.Bool
 
 	mutex   sync.Mutex // Guards the fields below.
@@ -117,6 +117,7 @@ func (f *asyncReplica) send(profile *streamProfile) {
 		if wait != nil {
 			f.rateFifthDisk(profile, time.Since(startedAt), wait.writeLatency)
 		}
+		f.isLate.Store(false)
 		wait.finishWait(true)
 		f.writer.metrics.asyncReplicaLag.Observe(time.Since(pendingSince).Seconds())
 	}

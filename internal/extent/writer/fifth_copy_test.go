@@ -69,6 +69,28 @@ func TestStalledFifthDiskDelaysOneWrite(t *testing.T) {
 	})
 }
 
+func TestWritesWaitForTheFifthCopyAgainOnceASlowZoneHasRecovered(t *testing.T) {
+	runWithEachSize(t, func(t *testing.T, cluster *extenttest.Cluster, write func() *extenttest.Object, getFourCopyCount func() float64) {
+		writeWithDelay := func(delay time.Duration) {
+			for _, node := range cluster.GetZone("a") {
+				for _, device := range node.Disks {
+					device.SetDelay(delay)
+				}
+			}
+			for range 30 {
+				write()
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+		writeWithDelay(600 * time.Millisecond)
+		require.Positive(t, getFourCopyCount())
+		writeWithDelay(2 * time.Millisecond)
+		for range 10 {
+			require.Equal(t, 5, countSyncedCopies(cluster, write()))
+		}
+	})
+}
+
 func TestWritesHaveFourCopiesOnlyWhileTheThirdZoneIsDown(t *testing.T) {
 	runWithEachSize(t, func(t *testing.T, cluster *extenttest.Cluster, write func() *extenttest.Object, getFourCopyCount func() float64) {
 		for _, node := range cluster.GetZone("b") {

@@ -88,8 +88,9 @@ func (s *server) decommissionNode(request *http.Request, _ struct{}) (progress D
 	if count := summary.GetDrainingLastCopyCounts()[id]; count > 0 {
 		return progress, &control.RefusalError{Reason: fmt.Sprintf(
 			"node %s is down or has a failed disk, and may have the only copy of objects in %d extents: "+
-				"bring it back with its disks, or delete the objects that cannot be read, and repeat the command after a minute. "+
-				"'tyto lost' lists them once this command has been run for every node that is gone", node.Name, count)}
+				"start every node that is down, restore every failed disk that you can, and repeat the command after a minute. "+
+				"An object that cannot be read now may need only one of them. If the refusal remains, run this command for every node "+
+				"that is gone for good, and delete only the objects that 'tyto lost' then lists as lost", node.Name, count)}
 	}
 	progress.Reasons = listDrainReasons(reports, node, summary, err == nil)
 	isCurrent := err == nil && summary.MapVersion >= reports.Map.Version

@@ -74,6 +74,7 @@ func TestDecommissionRefusesADownNodeWithTheOnlyCopy(t *testing.T) {
 					if !strings.Contains(response.Body.String(), "may have the only copy") {
 						return fmt.Errorf("HTTP %d: %s", response.Code, response.Body)
 					}
+					require.Regexp(t, "start every node that is down.* delete only the objects that 'tyto lost'", response.Body.String())
 					return nil
 				})
 			})

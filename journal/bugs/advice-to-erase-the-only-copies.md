@@ -12,6 +12,9 @@ no loss, no unreachable bytes, no shard without a leader, no divergence, no dele
 Testing only for "Data is lost" would have left the wrong advice in the seconds before repair has counted the copies, which is when an operator first looks.
 The ordinary advice now also says to keep the failed disk until the status is healthy, because another disk can fail after the status was read.
 
+A second tester found the same kind in `tyto decommission`. Its refusal offered two steps: bring this node back, or "delete the objects that cannot be read". With a zone down as well,
+those objects needed only that zone. The refusal now starts with the other nodes and disks, and advises deleting only what `tyto lost` lists.
+
 **Cost.** For a few seconds after an ordinary failure, the title is "1 disk has failed", and only then "1 disk needs replacing".
 
-**Tests.** `TestReplacementIsAdvisedOnlyIfTheOtherDisksHaveAllData`, and `TestFailedDisksWithTheOnlyCopiesAreNotToBeReplaced` in Chromium.
+**Tests.** `TestReplacementIsAdvisedOnlyIfTheOtherDisksHaveAllData`, `TestDecommissionRefusesADownNodeWithTheOnlyCopy`, and `TestFailedDisksWithTheOnlyCopiesAreNotToBeReplaced` in Chromium.

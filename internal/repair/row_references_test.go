@@ -264,6 +264,7 @@ func TestExtentOnFiveFailedDisksIsReportedUntilNoRecordReferencesIt(t *testing.T
 		f.advance(passInterval + 5*time.Second)
 		require.Zero(t, f.getSummary().UnrecoverableCount)
 		require.True(t, f.GetRow(id).IsUnreferenced())
+		require.Zero(t, f.getSummary().BytesByCopyCount[0], "no read needs the extent")
 	})
 }
 

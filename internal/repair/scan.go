@@ -133,7 +133,10 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	}
 	id, intact := extent.ID(row.Id), s.plan.listIntactDisks(row)
 	copyCount := s.plan.countIntactCopies(row)
-	summary.BytesByCopyCount[min(copyCount, len(summary.BytesByCopyCount)-1)] += row.Length
+	// No read fails for an extent that no record references.
+	if copyCount > 0 || !row.IsUnreferenced() {
+		summary.BytesByCopyCount[min(copyCount, len(summary.BytesByCopyCount)-1)] += row.Length
+	}
 	// The source of a rewrite can stay for the snapshot window or a deletion hold, and its code may fit the disks no more.
 	isRewritten := row.IsEncoded() && row.IsUnreferenced() && copyCount > 0
 	if !s.plan.isFullyPlaced(row, intact) && !isRewritten {

@@ -119,6 +119,12 @@ class Bucket:
             digest.update(chunk)
         return digest.digest()
 
+    def is_readable(self, key: str, version: Version) -> bool:
+        try:
+            return sum(map(len, self.read_chunks(key, version))) == version.size
+        except (BotoCoreError, ClientError):
+            return False
+
     @contextmanager
     def download_body(self, key: str, version: Version, **selection: int) -> Iterator[dict[str, Any]]:
         """Yield the arguments that upload an object, or one of its parts."""
@@ -144,9 +150,11 @@ class Synchronizer:
     target: Bucket
     # The headers that a copy may have in addition to those of its source.
     added_headers: set[str]
+    # A store returns the ETag of an object whose bytes or key it has lost.
+    trusts_etags: bool
 
     def copy_object(self, key: str, version: Version) -> None:
-        """Keep the boundaries of the parts, and so the ETag, with which a later pass reads no bytes."""
+        """Keep the boundaries of the parts, and so the ETag: a later pass then need not read the source."""
         client, name = self.target.client, {"Bucket": self.target.name, "Key": key}
         _, _, part_count = version.etag.strip('"').partition("-")
         if not part_count:
@@ -175,9 +183,13 @@ class Synchronizer:
             return True
         return self.source.compute_digest(key, original) == self.target.compute_digest(key, copy)
 
+    def can_keep_copy(self, key: str, original: Version, copy: Version) -> bool:
+        is_readable = (self.trusts_etags and original.etag == copy.etag) or self.target.is_readable(key, copy)
+        return is_readable and self.has_equal_content(key, original, copy)
+
     def update_copy(self, key: str, original: Version) -> None:
         copy = self.target.find_version(key)
-        if copy is None or not self.has_equal_content(key, original, copy):
+        if copy is None or not self.can_keep_copy(key, original, copy):
             self.copy_object(key, original)
             copy = self.target.find_version(key)
             if copy is None or not self.has_equal_content(key, original, copy):
@@ -223,6 +235,7 @@ def main() -> int:
     )
     parser.add_argument("--after-rclone", action="store_true", help="accept the metadata that rclone adds")
     parser.add_argument("--no-storage-class", action="store_true", help="neither copy nor compare the class")
+    parser.add_argument("--trust-etags", action="store_true", help="read no copy that has its source's ETag")
     arguments = parser.parse_args()
     source, target = (
         Bucket(text, not arguments.no_storage_class) for text in (arguments.source, arguments.target)
@@ -232,9 +245,8 @@ def main() -> int:
     if arguments.delete:
         for key in target.list_keys(arguments.prefix) - keys:
             target.client.delete_object(Bucket=target.name, Key=key)
-    failures = Synchronizer(source, target, RCLONE_HEADERS if arguments.after_rclone else set()).sync_objects(
-        keys
-    )
+    added_headers = RCLONE_HEADERS if arguments.after_rclone else set()
+    failures = Synchronizer(source, target, added_headers, arguments.trust_etags).sync_objects(keys)
     # A store that normalizes keys answers a HEAD of the original one.
     copied_keys = target.list_keys(arguments.prefix)
     failures = dict.fromkeys(keys - copied_keys, "the target does not list it") | failures

@@ -13,9 +13,9 @@ The backup is a versioned bucket of its own instead of `--backup-dir`.
 
 More flags and a `diff` of the listings were the smaller change. They only detect: rclone cannot copy `.` or `x/../y` at all, and no flag compares tags. So a bucket with one such key could never be backed up.
 
-The script copies a multipart object by its original parts, so the ETags agree and a later pass reads no bytes. It lists the target at the end, because a store that normalizes a key can answer a HEAD of the original one.
+The script copies a multipart object by its original parts, so the ETags agree and a later pass need not read the source. It lists the target at the end, because a store that normalizes a key can answer a HEAD of the original one.
 At first it copied every object again after rclone, which adds `btime` as well as `mtime`.
 
-**Cost.** A pass makes four requests for each object, from one Python process, and holds the keys in memory.
+**Cost.** A pass makes five requests for each object, from one Python process, and holds the keys in memory.
 
 **Tests.** `test/clients/test_migration.py` extracts every code block of the page and runs it: `test_moving_in_as_printed`, `test_backup_and_restore_as_printed`, `test_backup_fails_for_each_key_that_the_other_store_cannot_hold`.

@@ -267,7 +267,10 @@ class Shell:
             self.environment |= {f"{name}_{suffix}": value for suffix, value in values.items()}
 
     def run_block(self, heading: str, index: int = 0) -> subprocess.CompletedProcess[str]:
-        command = ["bash", "-e", "-c", BLOCKS["1. Connect"][0] + BLOCKS[heading][index]]
+        return self.run_commands(BLOCKS[heading][index])
+
+    def run_commands(self, commands: str) -> subprocess.CompletedProcess[str]:
+        command = ["bash", "-e", "-c", BLOCKS["1. Connect"][0] + commands]
         return subprocess.run(
             command, cwd=REPOSITORY, env=self.environment, capture_output=True, text=True, check=False
         )
@@ -370,6 +373,30 @@ def test_backup_fails_for_each_key_that_the_other_store_cannot_hold(shell: Shell
     assert "orders//part" in missing_keys
     assert "plain" not in missing_keys
     assert [key for key in missing_keys if f"{key!a}: " not in result.stderr] == []
+
+
+def test_restore_over_the_original_replaces_lost_objects(minio: Endpoint, tmp_path: Path) -> None:
+    directory, content = tmp_path / "cluster", b"content" * 10_000
+    with run_cluster(directory, []) as cluster:
+        lake = Store(cluster.get_endpoints("a")[0], "restored")
+        backup = Store(minio, "backup")
+        for store in lake, backup:
+            store.client.create_bucket(Bucket=store.bucket)
+            store.client.put_object(Bucket=store.bucket, Key="key", Body=content, ContentType="text/plain")
+    for path in directory.glob("**/extents/**/*"):
+        if path.is_file():
+            path.unlink()
+    (directory / "cluster.json").unlink()
+    with run_cluster(directory, []) as cluster:
+        shell = Shell(minio, cluster.get_endpoints("a")[0], tmp_path)
+        try:
+            result = shell.run_commands("scripts/sync-bucket.py old:backup tyto:restored")
+        finally:
+            backup.delete_bucket()
+        assert result.returncode == 0, result.stderr
+        client = Store(shell.tyto, "restored").client
+        assert client.get_object(Bucket="restored", Key="key")["Body"].read() == content
+    shutil.rmtree(directory)
 
 
 def test_restoring_snapshots_as_printed(tmp_path: Path) -> None:

@@ -21,6 +21,10 @@ So every session in use is above every shard's floor, also in a merge, and nobod
 **Wrong guess.** Evicting at most two sessions for each admission was meant to make one fast clock harmless. It does in a table of mixed ages. In one whose sessions are all young,
 a clock that is over two minutes ahead still evicts live ones once there are 128. They are then refused once, as every new session was before.
 
+**Still open.** A tester put all clocks a day ahead for 20 minutes, and corrected them. The evictions of that time leave the shard's floor in the future, and a floor never falls.
+So a new gateway is refused once, as before the fix, and its first write gets 503 if it meets a failover. Release 0.4 passes that script, because its table was not yet full.
+The fix stays, since the old bug needed no wrong clock. The highest floor in the cluster map would end this one. `TestKnownIssueSessionFloorStaysAheadAfterTheClocksAreCorrected` shows it.
+
 **Cost.** One reading of the clock for each commit, and one new session row a minute for each gateway and shard that it writes to. The fix needs protocol version 5.
 
 **Tests.** `TestFirstWriteOutlastsAFailoverAfterManySessions`, which fails with the failpoint `start-session-at-learned-floor`; `TestSessionInUseIsNeverRefused`; `TestYoungSessionsAreBoundedAndEvictedAlikeAfterARestart`.

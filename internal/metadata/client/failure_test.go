@@ -16,6 +16,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
+	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/metadata"
 	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
@@ -213,6 +214,23 @@ func TestFirstWriteOutlastsAFailoverAfterManySessions(t *testing.T) {
 			assert.NoError(t, f.client.PutObject(f.ctx, f.bucket, "key", makeObject("new"), makeIfMatch("old")))
 		})
 		writes.Wait()
+	})
+}
+
+func TestKnownIssueSessionFloorStaysAheadAfterTheClocksAreCorrected(t *testing.T) {
+	runInCluster(t, nil, func(f *fixture) {
+		fast := f.AddGateway()
+		for range 2 {
+			fast.Clock.StepWall(24 * time.Hour)
+			f.fillSessionTable(fast.Client)
+		}
+		fast.Clock.StepWall(-48 * time.Hour)
+		added := f.AddGateway().Client
+		_, err := added.GetBucket(f.ctx, bucketName)
+		require.NoError(t, err)
+		leader, _ := f.findLeader("key")
+		f.Network.SetPaused(leader.Name, true)
+		knownissue.ExpectFailure(t, added.PutObject(f.ctx, f.bucket, "key", makeObject("content"), nil))
 	})
 }
 

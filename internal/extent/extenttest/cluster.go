@@ -166,7 +166,7 @@ func (c *Cluster) ReadReplica(diskID topology.DiskID, id extent.ID) []byte {
 func (c *Cluster) TruncateReplica(diskID topology.DiskID, id extent.ID, length int64) {
 	file, err := c.GetDisk(diskID).OpenFile(c.GetPath(diskID, id), disk.ReadWrite)
 	require.NoError(c.t, err)
-	require.NoError(c.t, errors.Join(file.Truncate(length), file.Close()))
+	require.NoError(c.t, errors.Join(file.Truncate(length), file.Sync(), file.Close()))
 }
 
 // GetRow returns the row of an extent, which must exist.

@@ -71,20 +71,19 @@ func TestStalledFifthDiskDelaysOneWrite(t *testing.T) {
 
 func TestWritesWaitForTheFifthCopyAgainOnceASlowZoneHasRecovered(t *testing.T) {
 	runWithEachSize(t, func(t *testing.T, cluster *extenttest.Cluster, write func() *extenttest.Object, getFourCopyCount func() float64) {
-		writeWithDelay := func(delay time.Duration) {
+		writeWithDelay := func(delay, duration time.Duration) {
 			for _, node := range cluster.GetZone("a") {
 				for _, device := range node.Disks {
 					device.SetDelay(delay)
 				}
 			}
-			for range 30 {
+			for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 				write()
-				time.Sleep(100 * time.Millisecond)
 			}
 		}
-		writeWithDelay(600 * time.Millisecond)
+		writeWithDelay(600*time.Millisecond, 8*time.Second)
 		require.Positive(t, getFourCopyCount())
-		writeWithDelay(2 * time.Millisecond)
+		writeWithDelay(2*time.Millisecond, 2*time.Second)
 		for range 10 {
 			require.Equal(t, 5, countSyncedCopies(cluster, write()))
 		}

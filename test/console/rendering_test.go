@@ -36,6 +36,7 @@ type stubNode struct {
 	trafficFailure, statusFailure atomic.Int32
 	requestCount, statusCount     atomic.Int64
 	hasDownNode                   atomic.Bool
+	hasVersionedBucket            atomic.Bool
 }
 
 func (s *stubNode) buildStatus() *admin.Status {
@@ -100,6 +101,9 @@ func startStubNode(t *testing.T) (*stubNode, tab) {
 	serveJSON("/v1/traffic", &stub.trafficFailure, func() any { return stub.buildTrafficReport() })
 	serveJSON("/v1/buckets", &stub.statusFailure, func() any {
 		buckets := []admin.Bucket{{Name: "at-quota", Objects: 1, QuotaObjects: 1, IsQuotaReached: true}}
+		if stub.hasVersionedBucket.Load() {
+			return []admin.Bucket{{Name: strings.Repeat("v", 63), Objects: 30, NoncurrentVersions: 24}}
+		}
 		for index := range int64(1000) {
 			buckets = append(buckets, admin.Bucket{Name: fmt.Sprint("team-", index), Objects: index * 1e4, Bytes: index << 32})
 		}
@@ -132,6 +136,32 @@ func TestLargeClusterWithMarkupFitsADesktopAndAPhone(t *testing.T) {
 
 	require.NoError(t, chromedp.Do(browser.ctx, chromedp.SendKeys("#bucket-filter", "team-7")))
 	browser.waitForText("#buckets", `(?s)Counted\s+team-799\t.*\n61 more$`)
+}
+
+func TestLabelsNameWhatIsCounted(t *testing.T) {
+	stub, browser := startStubNode(t)
+	stub.hasVersionedBucket.Store(true)
+	browser.waitForText("#objects", "6 objects and 24 noncurrent versions in 1 bucket")
+	browser.waitForText("#buckets", `(?s)Objects and versions.*\t30\t`)
+	browser.waitForText("#traffic", "Received")
+}
+
+func TestFilterIgnoresCaseAndLongBucketNameFitsAPhone(t *testing.T) {
+	stub, browser := startStubNode(t)
+	stub.hasVersionedBucket.Store(true)
+	browser.setWidth(phoneWidth)
+	require.NoError(t, chromedp.Do(browser.ctx, chromedp.SendKeys("#bucket-filter", "VV")))
+	browser.waitForText("#buckets", "v{63}")
+	require.Less(t, evaluate[float64](browser, "document.querySelector('#buckets td:nth-child(2)').getBoundingClientRect().right"), float64(phoneWidth))
+}
+
+func TestPageThatIsOpenedDuringAnOutageExplainsEachSection(t *testing.T) {
+	stub, browser := startStubNode(t)
+	stub.statusFailure.Store(http.StatusServiceUnavailable)
+	browser.openConsole(stub.URL, admin.ConsoleUserName, admin.DeriveConsolePassword(token))
+	for _, selector := range []string{"#storage", "#buckets", "#shards"} {
+		browser.waitForText(selector, "^Unknown, because")
+	}
 }
 
 func TestSelectionOutlastsUpdates(t *testing.T) {

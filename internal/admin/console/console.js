@@ -1,5 +1,5 @@
 // Polls the admin API and renders it.
-import { fillElement } from "./dom.js";
+import { createLine, fillElement } from "./dom.js";
 import { formatTime } from "./format.js";
 import { renderHealth } from "./health.js";
 import { renderShards, renderZones } from "./nodes.js";
@@ -26,6 +26,12 @@ function markOutdated(poller, isOutdated, ...ids) {
   }
 }
 
+/** Gives a reason to the sections whose requests have all failed. */
+function explainMissingResponse(poller, ...ids) {
+  if (poller.value || !poller.failure) return;
+  for (const id of ids) fillElement(id, createLine("muted", "Unknown, because this node has not been able to report it. See the top of the page."));
+}
+
 function render() {
   const isCutOff = !traffic.isCurrent || traffic.value.findings[0]?.severity === "critical";
   renderHealth(status, traffic);
@@ -38,6 +44,8 @@ function render() {
     renderStorage(status.value, buckets.value);
     renderShards(status.value);
   }
+  explainMissingResponse(status, "storage", "shards");
+  explainMissingResponse(buckets, "buckets");
   markOutdated(traffic, !traffic.isCurrent, "traffic", "zones");
   markOutdated(status, isCutOff || !status.isCurrent, "lost", "storage", "shards");
   markOutdated(buckets, isCutOff || !buckets.isCurrent, "buckets");

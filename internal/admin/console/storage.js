@@ -21,9 +21,12 @@ function createDiskSummary({ total_bytes: total, available_bytes: available, dis
 function createObjectSummary(buckets) {
   if (!buckets) return [createLine("muted", "The buckets have not been counted yet.")];
   const suffix = buckets.some((bucket) => bucket.is_partial) ? ", still counting" : "";
+  const noncurrentCount = sumField(buckets, "noncurrent_versions");
+  const objects = formatNoun(sumField(buckets, "objects") - noncurrentCount, "object");
+  const versions = noncurrentCount > 0 ? ` and ${formatNoun(noncurrentCount, "noncurrent version")}` : "";
   return [
     createLine("value", formatBytes(sumField(buckets, "bytes"))),
-    createLine("muted", `${formatNoun(sumField(buckets, "objects"), "object")} in ${formatNoun(buckets.length, "bucket")}, without copies${suffix}`),
+    createLine("muted", `${objects}${versions} in ${formatNoun(buckets.length, "bucket")}, without copies${suffix}`),
   ];
 }
 
@@ -67,7 +70,7 @@ function createQuotaSummary({ quota_bytes: bytes, quota_objects: objects, is_quo
 
 /** Shows the buckets whose names contain filter: first those that have reached a quota, then the largest. */
 export function renderBuckets(buckets, filter) {
-  const matching = buckets.filter((bucket) => bucket.name.includes(filter))
+  const matching = buckets.filter((bucket) => bucket.name.includes(filter.toLowerCase()))
     .sort((left, right) => right.is_quota_reached - left.is_quota_reached || right.bytes - left.bytes);
   const rows = matching.slice(0, MAX_BUCKETS).map((bucket) => setKey(bucket.name, createRow(
     bucket.name,
@@ -78,7 +81,7 @@ export function renderBuckets(buckets, filter) {
     createQuotaSummary(bucket),
     createText("muted", bucket.is_partial ? "in progress" : `${formatCount(bucket.age_seconds)} s ago`),
   )));
-  const headings = ["Bucket", "Objects", "Size", "Noncurrent", "Uploads", "Quota", "Counted"];
+  const headings = ["Bucket", "Objects and versions", "Size", "Noncurrent", "Uploads", "Quota", "Counted"];
   fillElement("buckets", rows.length > 0 ? createTable(headings, rows, matching.length) : createLine("muted", filter ? "No bucket matches." : "There is no bucket."));
 }
 

@@ -11,7 +11,7 @@ const TILES = [
   ["requests", "Requests per second", formatCount],
   ["errors", "5xx responses per second", formatCount],
   ["readBytes", "Read", formatByteRate],
-  ["writtenBytes", "Written", formatByteRate],
+  ["writtenBytes", "Received", formatByteRate],
   ["getLatency", "GET latency up to 1 MiB, p99", formatSeconds],
   ["putLatency", "PUT latency up to 1 MiB, p99", formatSeconds],
   ["byteHitRate", "Byte cache hit rate", formatPercent],

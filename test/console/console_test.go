@@ -21,6 +21,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/devcluster"
+	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/workload"
 	"github.com/tyto-store/tyto/test/clustertest"
 )
@@ -97,6 +98,18 @@ func TestNodeWithoutAMajoritySaysWhatItReaches(t *testing.T) {
 	browser.saveScreenshot("no-majority")
 	output, err := runCommand(t, cluster, "console")
 	require.NoError(t, err, output)
+}
+
+func TestKnownIssuePageThatIsOpenedWithoutAMajorityHasNoLinks(t *testing.T) {
+	cluster, browser := startConsole(t)
+	cluster.Apply(cluster.Kill, "b", "c")
+	browser.openConsole(cluster.GetNodes("a1")[0].AdminEndpoint, admin.ConsoleUserName, admin.DeriveConsolePassword(cluster.Token))
+	browser.waitForText("#findings", `(?s)Other consoles:.*b1 \(`)
+	var violation error
+	if !evaluate[bool](browser, "[...document.querySelectorAll('#findings a')].some((link) => link.textContent.startsWith('b1'))") {
+		violation = errors.New("the console of b1 is named without a link")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestHeadlineFollowsTheDisksAndClocks(t *testing.T) {

@@ -12,4 +12,7 @@ The deadlines now shrink with the extension, and a round trip that falls sharply
 
 **Rejected.** A cap of 2 s would weaken the protection during an overload, and still miss the promised 0.8 s. Telling a shortage of CPU from a slow link by the process's own scheduling delays would keep the bug on any busy machine.
 
+**Cost.** A tester (a model) delayed all links between zones by 600 ms for one second in every three. Ten bursts deposed 28 to 40 leaders, against 0 to 2 in release 0.4, because the extension is gone after each gap. No request failed.
+Bursts of CPU overload showed no such effect. Keeping the slow decay for the leader's own check, and shortening only the followers' deadlines, has not been tried.
+
 **Test.** `TestFailoverAfterALinkDelayHasEnded`, which fails with the failpoint `keep-margin-after-overload`. `TestOverloadedStoresKeepTheirLeaders` is unchanged.

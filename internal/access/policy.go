@@ -17,6 +17,8 @@ type Request struct {
 	Prefix    string
 	// IsPartOfPut is set if the action only describes an object or a bucket that the request creates, so a grant needs no more for it.
 	IsPartOfPut bool
+	// IsAllowedByDefault is set if only a Deny refuses the action.
+	IsAllowedByDefault bool
 	// IsUnversioned is set if the bucket has never had versioning.
 	IsUnversioned bool
 	UploadStep    UploadStep
@@ -80,7 +82,7 @@ func (p *Principal) Allows(request *Request, bucketPolicy *Policy, environment E
 	if request.IsPartOfPut {
 		action.mode = min(action.mode, modeReadPut)
 	}
-	isGranted := len(p.Key.Grants) == 0 || request.Action == ListAllMyBuckets ||
+	isGranted := len(p.Key.Grants) == 0 || request.Action == ListAllMyBuckets || request.IsAllowedByDefault ||
 		slices.ContainsFunc(p.Key.Grants, func(grant *topology.Grant) bool { return matchesGrant(grant, request, action.mode) })
 	if p.Session == nil && (bucketPolicy == nil || len(p.Key.Grants) == 0 && request.Action.managesPolicy()) {
 		return isGranted // No policy locks an unrestricted key out of its replacement.
@@ -90,7 +92,9 @@ func (p *Principal) Allows(request *Request, bucketPolicy *Policy, environment E
 		evaluated.resource = request.Bucket + "/" + request.Key
 	}
 	for _, sessionPolicy := range p.Session.listPolicies() {
-		if sessionPolicy.evaluate(&evaluated) != effectAllow && !failpoint.IsEnabled("ignore-session-policy") {
+		result := sessionPolicy.evaluate(&evaluated)
+		isAllowed := result == effectAllow || result == effectNone && request.IsAllowedByDefault
+		if !isAllowed && !failpoint.IsEnabled("ignore-session-policy") {
 			return false
 		}
 	}

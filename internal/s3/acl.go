@@ -10,15 +10,16 @@ import (
 )
 
 const (
-	cannedACLHeader   = "x-amz-acl"
-	fullControlHeader = "x-amz-grant-full-control"
+	ownerFullControlACL = "bucket-owner-full-control"
+	cannedACLHeader     = "x-amz-acl"
+	fullControlHeader   = "x-amz-grant-full-control"
 
 	ownerACL = ownerElement + `<AccessControlList><Grant><Grantee xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="CanonicalUser">` +
 		ownerFields + "</Grantee><Permission>FULL_CONTROL</Permission></Grant></AccessControlList>"
 )
 
 var (
-	privateACLs = []string{"private", "bucket-owner-read", "bucket-owner-full-control"}
+	privateACLs = []string{"private", "bucket-owner-read", ownerFullControlACL}
 	publicACLs  = []string{"public-read", "public-read-write", "authenticated-read"}
 )
 

@@ -77,6 +77,9 @@ func (c *call) requireActions(request access.Request, actions []access.Action) e
 	request.IsPartOfPut = request.Action == access.PutObject || c.operation.name == "CreateBucket"
 	for _, action := range actions {
 		request.Action = action.SelectForVersion(request.VersionID)
+		// Amazon's policies that demand this ACL allow only s3:PutObject.
+		request.IsAllowedByDefault = action == access.PutObjectACL && c.getHeader(cannedACLHeader) == ownerFullControlACL &&
+			c.getHeader(fullControlHeader) == ""
 		if err := c.requirePermission(request); err != nil {
 			return err
 		}

@@ -35,7 +35,7 @@ func TestRequestNeedsExactlyTheActionsOfS3(t *testing.T) {
 		"PutObject": {put.withHeaders("if-none-match: *"), validRequests["UploadPart"].withHeaders("x-amz-acl: private")},
 		"PutObject PutObjectAcl": {
 			put.withHeaders("x-amz-acl: private"), put.withHeaders("x-amz-grant-full-control: id=tyto"),
-			validRequests["CreateMultipartUpload"].withHeaders("x-amz-acl: bucket-owner-full-control"),
+			validRequests["CreateMultipartUpload"].withHeaders("x-amz-acl: bucket-owner-read"),
 		},
 		"PutObject GetObject": {
 			put.withHeaders("if-match: 0"), put.withHeaders("if-none-match: 0"), validRequests["CompleteMultipartUpload"].withHeaders("if-match: 0"),
@@ -70,6 +70,22 @@ func TestRequestNeedsExactlyTheActionsOfS3(t *testing.T) {
 	}
 	copyObject.key = server.createKey("read-put:lake")
 	require.Equal(t, http.StatusOK, server.send(copyObject.withHeaders("x-amz-acl: private", "if-match: 0")).status)
+}
+
+func TestOnlyADenyRefusesTheACLThatGivesTheOwnerFullControl(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, Config{Objects: newTaggedStore()})
+	allow := formatStatement("Allow", "PutObject", "lake/*", `"StringEquals": {"s3:x-amz-acl": "bucket-owner-full-control"}`)
+	deny := formatStatement("Deny", "PutObjectAcl", "lake/*", "")
+	put := validRequests["PutObject"].withHeaders("x-amz-acl: bucket-owner-full-control")
+	require.Equal(t, http.StatusOK, server.send(put.withSession(server.createSession(time.Hour, allow))).status)
+	require.True(t, isDenied(server.send(put.withSession(server.createSession(time.Hour, allow, deny)))))
+
+	put.key = server.createKey("read:other")
+	server.putPolicy(allow)
+	require.Equal(t, http.StatusOK, server.send(put).status)
+	server.putPolicy(allow, deny)
+	require.True(t, isDenied(server.send(put)))
 }
 
 func TestTagCountNeedsThePermissionToReadTags(t *testing.T) {

@@ -12,6 +12,9 @@ action of their own. A GET showed the number of tags, and a copy the absence of 
 The sources disagree on `s3:GetObjectTagging` for a copy: the service authorization reference lists only `s3:PutObjectTagging`, and the tester's report cites a rule with both. Both are required,
 because a copy would otherwise reveal the tags. A copy with `REPLACE` and no tags to another key needs neither. No row was checked against S3 itself.
 
+The first fix required `s3:PutObjectAcl` for every ACL, as the SDK's comment says. A second tester stored the user guide's policy that demands `bucket-owner-full-control`, which allows only `s3:PutObject`,
+and no write succeeded any more. The RDS guide has such a policy too; another edition of the S3 guide lists both actions. The ACL changes nothing here, so that one value needs no `Allow`, and a `Deny` still holds.
+
 **Cost.** Policies with narrow lists of actions may need more of them. Grants permit what they did.
 
-**Tests.** `TestRequestNeedsExactlyTheActionsOfS3`, `TestTagCountNeedsThePermissionToReadTags`, `TestAbsentSourceIsReportedOnlyToACallerWhoMayListIt`, `TestEveryFormOfCopyAuthorizesItsSource`.
+**Tests.** `TestRequestNeedsExactlyTheActionsOfS3`, `TestOnlyADenyRefusesTheACLThatGivesTheOwnerFullControl`, `TestTagCountNeedsThePermissionToReadTags`, `TestAbsentSourceIsReportedOnlyToACallerWhoMayListIt`, `TestEveryFormOfCopyAuthorizesItsSource`.

@@ -24,5 +24,5 @@ The SDK's comment on DeleteObject showed a hole that no tester had reported: a `
 
 ## What remains
 
-A stored policy keeps its meaning until it is stored again. A `Deny` that needs both a setting of an upload and a header of a later request, such as `s3:x-amz-copy-source`, matches
+A stored policy is not validated until it is stored again. The stricter evaluation applies to it at once: four of a tester's five policies of 0.4 refused some request that they had allowed. A `Deny` that needs both a setting of an upload and a header of a later request, such as `s3:x-amz-copy-source`, matches
 no request of a multipart upload. The time of a validation was not measured; it is quadratic in the values of one key, within 20 KiB.

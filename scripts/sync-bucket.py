@@ -10,6 +10,7 @@ import base64
 import hashlib
 import itertools
 import os
+import re
 import sys
 import tempfile
 from collections.abc import Iterator
@@ -37,6 +38,9 @@ STORED_HEADERS = {
     "x-amz-website-redirect-location",
 }
 RCLONE_HEADERS = {"x-amz-meta-mtime", "x-amz-meta-btime", "x-amz-meta-md5chksum"}
+ENCODED_WORD = re.compile(
+    rb"=\?(?:UTF-8|ISO-8859-1)\?B\?((?:[A-Z0-9+/]{4})*(?:[A-Z0-9+/]{2}==|[A-Z0-9+/]{3}=)?)\?=", re.IGNORECASE
+)
 
 
 @dataclass(frozen=True)
@@ -53,6 +57,17 @@ class DifferenceError(Exception):
 
 def get_status(error: ClientError) -> int:
     return int(error.response["ResponseMetadata"]["HTTPStatusCode"])
+
+
+def normalize_header(version: Version, name: str) -> bytes | None:
+    """Return the same value whether a store sends non-ASCII bytes as they are, or encodes them like Tyto."""
+    if name not in version.headers:
+        return None
+    value = version.headers[name].encode("latin-1")
+    if not name.startswith("x-amz-meta-"):
+        return re.sub(rb"[\x80-\xff]", lambda match: b"%%%02X" % match[0][0], value)
+    words = [ENCODED_WORD.fullmatch(word) for word in value.split(b" ")]
+    return b"".join(base64.b64decode(word[1]) for word in words if word) if all(words) else value
 
 
 def take_raw_headers(params: dict[str, Any], context: dict[str, Any], **_: Any) -> None:
@@ -176,7 +191,7 @@ class Synchronizer:
     def has_equal_content(self, key: str, original: Version, copy: Version) -> bool:
         names = original.headers.keys() | (copy.headers.keys() - self.added_headers)
         if original.size != copy.size or any(
-            original.headers.get(name) != copy.headers.get(name) for name in names
+            normalize_header(original, name) != normalize_header(copy, name) for name in names
         ):
             return False
         if original.etag == copy.etag:

@@ -21,6 +21,8 @@ const (
 	// maxStoredHeaderSize bounds user metadata and content headers together.
 	maxStoredHeaderSize = 8 << 10
 	defaultContentType  = "binary/octet-stream"
+	// binaryCharset labels user metadata that is not UTF-8. It has one character for each byte.
+	binaryCharset = "ISO-8859-1"
 )
 
 // contentHeaders maps the request headers that are stored with an object to their names in responses.
@@ -65,7 +67,7 @@ func (c *call) parseStoredHeaders() (stored object.Pairs, err error) {
 			value = removeChunkedEncoding(value)
 		}
 		if !isContentHeader {
-			metadataSize += len(header.Name) - len(metadataPrefix) + len(value)
+			metadataSize += len(header.Name) - len(metadataPrefix) + getDecodedSize(value)
 			stored = object.AppendPair(stored, header.Name, value)
 		} else if value != "" && (name != "Content-Type" || value != defaultContentType) {
 			stored = object.AppendPair(stored, name, value)
@@ -80,6 +82,21 @@ func (c *call) parseStoredHeaders() (stored object.Pairs, err error) {
 			WithField("MaxSizeAllowed", maxStoredHeaderSize)
 	}
 	return stored, nil
+}
+
+// getDecodedSize undoes encodeStoredValue, so that a copy of a response's metadata has the size of the original.
+func getDecodedSize(value string) int {
+	if !strings.HasPrefix(value, "=?") {
+		return len(value)
+	}
+	decoded, err := new(mime.WordDecoder).DecodeHeader(value)
+	switch {
+	case err != nil:
+		return len(value)
+	case strings.HasPrefix(value, "=?"+binaryCharset+"?"):
+		return utf8.RuneCountInString(decoded)
+	}
+	return min(len(value), len(decoded))
 }
 
 // removeChunkedEncoding drops aws-chunked, which describes the transfer and not the object.
@@ -120,7 +137,7 @@ func encodeStoredValue(name, value []byte) []byte {
 	if strings.HasPrefix(string(name), metadataPrefix) {
 		charset := "UTF-8"
 		if !utf8.Valid(value) {
-			charset = "ISO-8859-1"
+			charset = binaryCharset
 		}
 		return []byte(mime.BEncoding.Encode(charset, string(value)))
 	}

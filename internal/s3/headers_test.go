@@ -53,6 +53,17 @@ func TestStoredHeadersAreReturnedInASCII(t *testing.T) {
 	require.Equal(t, `inline; filename="%C3%B6"`, actual.Get("Content-Disposition"))
 }
 
+func TestReturnedMetadataCountsWithItsOriginalSize(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, Config{Objects: &recordingStore{}})
+	for _, character := range []string{"ö", "\xf6\xf6"} {
+		for count, expected := range map[int]string{maxMetadataSize/2 - 1: "", maxMetadataSize / 2: "MetadataTooLarge"} {
+			returned := encodeStoredValue([]byte("x-amz-meta-ab"), []byte(strings.Repeat(character, count)))
+			require.Equal(t, expected, server.send(validRequests["PutObject"].withHeaders("x-amz-meta-ab: "+string(returned))).code)
+		}
+	}
+}
+
 func TestEmptyVersionIDIsRefusedInReads(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, Config{Objects: &recordingStore{}})

@@ -11,6 +11,7 @@ import signal
 import subprocess
 import sys
 from collections.abc import Iterator
+from email.header import decode_header, make_header
 from pathlib import Path
 from typing import Any
 
@@ -373,6 +374,25 @@ def test_backup_fails_for_each_key_that_the_other_store_cannot_hold(shell: Shell
     assert "orders//part" in missing_keys
     assert "plain" not in missing_keys
     assert [key for key in missing_keys if f"{key!a}: " not in result.stderr] == []
+
+
+def test_non_ascii_headers_survive_a_migration_and_a_backup(shell: Shell) -> None:
+    source, city = Store(shell.old, "lake"), "Köln " * 250 + "Köln"
+    source.client.create_bucket(Bucket="lake")
+    headers = {"x-amz-meta-city": city, "Content-Disposition": 'attachment; filename="ö.csv"'}
+    source.client.meta.events.register(
+        "before-call.s3.PutObject", lambda params, **_: params["headers"].update(headers)
+    )
+    source.client.put_object(Bucket="lake", Key="key", Body=b"content")
+    result = shell.run_commands(
+        "mc mb tyto/lake tyto/restored\n"
+        "scripts/sync-bucket.py old:lake tyto:lake\n"
+        "scripts/sync-bucket.py tyto:lake tyto:restored\n"
+    )
+    assert result.returncode == 0, result.stderr
+    actual = Store(shell.tyto, "restored").client.head_object(Bucket="restored", Key="key")
+    assert str(make_header(decode_header(actual["Metadata"]["city"]))) == city
+    assert actual["ContentDisposition"] == 'attachment; filename="%C3%B6.csv"'
 
 
 def test_restore_over_the_original_replaces_lost_objects(minio: Endpoint, tmp_path: Path) -> None:

@@ -12,6 +12,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Sending a written byte to each other zone once](decisions/append-relay.md)
 - [Several appends in flight on one extent](decisions/append-window.md) **(not in the product)**
 - [Making the moves end](decisions/balancing-at-rest.md)
+- [A ballast keeps a full disk in service](decisions/ballast.md)
 - [Eviction in the caches of blocks and records](decisions/block-cache.md)
 - [Blocks from leaders](decisions/blocks-from-leaders.md)
 - [Binding votes and acknowledgments to boots](decisions/boot-ids.md)
@@ -48,6 +49,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Forwarded bodies: one append and one entry for all gateways](decisions/forwarded-bodies.md)
 - [Forwarded lookups](decisions/forwarded-lookups.md) **(not in the product)**
 - [Finding garbage without counting it](decisions/garbage-estimation.md)
+- [No proof ends the deletion hold of a lost journal store](decisions/hold-of-a-lost-store.md)
 - [The hot manifest](decisions/hot-key.md)
 - [The HTTP server](decisions/http-server.md)
 - [What a commit costs, and how entries are batched](decisions/journal-batching.md)
@@ -92,6 +94,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Unreferenced bytes stay while they may be all that is left of an object](decisions/retention-after-a-loss.md)
 - [A retried conditional write gets the result of its first attempt](decisions/retried-conditional-writes.md)
 - [A revocation floor in every shard](decisions/revocation-floor.md)
+- [A later membership yields to the earlier ones](decisions/rival-memberships.md)
 - [A term gap after every recovery that cannot exclude a rollback](decisions/rollback-term-gaps.md)
 - [Error fields, listed times and probes](decisions/s3-answers.md)
 - [One scheduler for each disk and link](decisions/scheduler.md)
@@ -122,7 +125,9 @@ Each entry records what was known when it was written: the problem, the options 
 
 ## Measurements
 
+- [Balancing on 60 processes](measurements/balancing-on-60-processes.md)
 - [What the fixes since b42705b cost together](measurements/cost-of-all-fixes.md)
+- [What the fixes since release 0.4 cost the main job](measurements/cost-of-the-fixes-since-0.4.md)
 - [What a bucket pays for features that it does not use](measurements/cost-of-unused-features.md)
 - [The cost of a request outside the read protocol](measurements/cost-per-request.md)
 - [The default path against 0.3](measurements/default-path-against-0.3.md)
@@ -151,13 +156,20 @@ Each entry records what was known when it was written: the problem, the options 
 - [Independent test of policies, tokens, the audit log and encryption](reviews/access-and-encryption.md)
 - [Independent test of the caches, the memory shares and the bucket settings](reviews/caches-shares-and-bucket-settings.md)
 - [Changed tests, and the reproductions of fixed bugs](reviews/changed-tests-and-old-reproductions.md)
+- [Clients, connectors and S3 semantics at 8b3806e7](reviews/clients-of-release-0.4.md)
 - [Twenty contradictions in the documents](reviews/contradictions.md)
+- [Independent test of the core of release 0.4](reviews/core-of-release-0.4.md)
 - [Independent test of erasure coding](reviews/erasure-coding.md)
+- [Independent test of the fixes to policies, web identity keys, the audit log and response headers](reviews/fixes-of-access.md)
+- [Test of the fixes to master keys, migration, failover and balancing](reviews/fixes-of-keys-and-failover.md)
+- [Repair, decommission, space, the fifth copy and the advice on disks](reviews/fixes-of-repair-and-the-fifth-copy.md)
+- [Test of the fixes for conditional calls, self-copies, sessions and idle uploads](reviews/fixes-of-retries-and-sessions.md)
 - [Review of forced recovery by exclusion](reviews/forced-recovery-design.md)
 - [Forced recovery on real processes](reviews/forced-recovery-on-real-processes.md)
 - [Three extent faults that had been fixed on an inferred cause](reviews/inferred-extent-faults.md)
 - [Four faults that the first reviews left open](reviews/known-faults.md)
 - [A long record with every feature in use](reviews/long-record-of-all-features.md)
+- [Independent test of the operator's tools and the stored bytes of release 0.4](reviews/operator-tools-of-release-0.4.md)
 - [The fixes for ordinary use, tested on real processes](reviews/plain-use-fixes-on-real-processes.md)
 - [Faults that only repetition found](reviews/rare-faults.md)
 - [Review of the read leases](reviews/read-leases-review.md)
@@ -194,6 +206,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [The controller returned shards to a node that had handed them over as slow](bugs/balancing-refills-slow-node.md)
 - [DeleteObjects did not report that a removed version `null` was a marker](bugs/batch-omitted-a-removed-null-marker.md)
 - [A blocked log hung the cluster](bugs/blocked-log-hangs-cluster.md)
+- [Changes to one bucket make the other buckets of its shard answer 503](bugs/bucket-floor-locks-out-other-buckets.md)
 - [A node kept a bucket of a superseded rebuild (partly open)](bugs/bucket-of-superseded-rebuild-stays-cached.md)
 - [A cancelled scrub repaired a replica without counting it](bugs/cancelled-scrub-does-not-count-a-repair.md)
 - [`tyto bench` missed a deleted object that returned, where DELETEs overlapped](bugs/checker-overlapping-deletes.md)
@@ -211,6 +224,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A conditional write was applied twice](bugs/conditional-call-applied-twice.md)
 - [Concurrent conditional DeleteObjects left their outcomes in every voter's memory](bugs/conditional-delete-memory-leak.md)
 - [The console and the alerts understated faults](bugs/console-and-alerts.md)
+- [The console mislabelled two figures, and left sections empty](bugs/console-labels-and-empty-sections.md)
 - [The password of the read-only console could change the cluster](bugs/console-password-changes-cluster.md)
 - [A control character in a tag made all tags of the object unreadable](bugs/control-character-in-tag.md)
 - [A process on a copy of a running node's disks was admitted](bugs/copied-node-admitted.md)
@@ -240,6 +254,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [DeleteObjects answered 404 NoSuchBucket after it had deleted a key](bugs/delete-objects-404-after-deleting.md)
 - [s3fs's `rm` succeeded and deleted nothing](bugs/delete-objects-hides-outage.md)
 - [An extent with a lost block was never freed](bugs/deleted-damaged-object-stays-unhealthy.md)
+- [Readers of a deleted hot key in a versioned bucket overload the shard's leader](bugs/deleted-hot-key-overloads-leader.md)
 - [A returning node deleted bytes before it had found its divergence](bugs/deletion-before-divergence-is-found.md)
 - [A deletion hold stopped rebalancing in the simulation](bugs/deletion-hold-stops-simulated-growth.md)
 - [A deletion that overlapped a rebuild escaped the record check](bugs/deletion-overlaps-a-rebuild.md)
@@ -274,6 +289,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [After deletions of other keys, a key's only version failed a condition on its own date](bugs/first-version-fails-own-date.md)
 - [After deletions in a full cluster, compaction exhausted the reserve and freed nothing](bugs/full-cluster-compaction-deadlock.md)
 - [A corrupt replica on a full disk was not repaired](bugs/full-disk-replica-not-repaired.md)
+- [On disks without a free byte, GET, LIST and DELETE got 503](bugs/full-disks-refuse-reads-and-deletions.md)
 - [A PUT that full queues refused got ServiceUnavailable](bugs/full-queues-give-service-unavailable.md)
 - [A node that had not joined accepted connections and never answered](bugs/gateway-accepts-and-never-answers.md)
 - [A node without a map joined another cluster through one reused address](bugs/gateway-joins-other-cluster.md)
@@ -314,6 +330,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Markers from before a downgrade vouched for a rolled-back zone](bugs/marker-outlives-downgrade.md)
 - [`mc mirror -a` dropped the tags of objects that it copied out of Tyto](bugs/mc-mirror-drops-tags.md)
 - [An extent with a misleading sample could wait for its measurement for ever](bugs/measurements-starve.md)
+- [A merge made a replaced journal store count as diverged](bugs/merge-marks-replaced-store-diverged.md)
 - [After a merge, a key's only version could fail a condition on its own date](bugs/merge-raises-tombstone-floor.md)
 - [One SSE-C object failed a listing with metadata, and ended `mc mirror` with exit code 0](bugs/metadata-listing-fails-on-sse-c-object.md)
 - [A voter that missed 18 generations of splits could not complete a majority](bugs/missed-ancestor-splits.md)
@@ -349,6 +366,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A slow node kept its quiescent shards, and the p99 stayed at 105 ms](bugs/quiescent-slow-leader-stays.md)
 - [A raised generation made a voter delete the writes that a rollback had lost](bugs/raised-generation-deletes-newer-replica.md)
 - [Reads never used the copies that had replaced failed disks](bugs/read-ignores-rebuilt-copies.md)
+- [After a reboot with eight voters, shards that a zone has missed serve late](bugs/reboot-waits-for-missed-splits.md)
 - [A further rebuild adopted the access keys of a superseded one](bugs/rebuild-adopts-superseded-map.md)
 - [A rebuild ignored the epochs of absent nodes](bugs/rebuild-ignores-epochs-of-absent-nodes.md)
 - [A rebuild of the majority took a revoked key from an earlier rebuild's map](bugs/rebuild-of-majority-reverts-revocation.md)
@@ -358,6 +376,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Nothing reported a record whose extent was reclaimed](bugs/reclaimed-extent-is-not-reported.md)
 - [The long record could not decide ten histories](bugs/record-concurrent-reads.md)
 - [The long record reported extents that wait for a lost disk](bugs/record-deleted-fences.md)
+- [A restore left lost objects that no request could delete](bugs/records-without-a-bucket.md)
 - [A rebuild made a diverged store a voter](bugs/recover-chooses-diverged-voter.md)
 - [`tyto recover` chooses voters that have merged the shard](bugs/recover-chooses-tombstoned-voters.md)
 - [`tyto recover --confirm` claimed that nothing is lost, and lost a write](bugs/recover-confirm-loses-write.md)
@@ -381,17 +400,22 @@ Each entry records what was known when it was written: the problem, the options 
 - [The polls of 1,500 recovering shards kept them from recovering](bugs/restart-poll-storm.md)
 - [A node used access keys of any age](bugs/restarted-node-accepts-revoked-key.md)
 - [`tyto restore` missed differences, and failed under a policy that requires encryption](bugs/restore-compared-too-little.md)
+- [After a restore across voter moves, two groups led one shard](bugs/restore-forks-shard.md)
 - [`tyto restore` removed versions, or replaced concurrent writes, and exited with 0](bugs/restore-ignored-concurrent-changes.md)
+- [The restore procedure omitted the step after a lost split](bugs/restore-procedure-omits-lost-split.md)
 - [A rollback of more than 64 epochs could stop all writes](bugs/restore-reuses-epochs.md)
+- [A restore over the original exited with 0 and restored no lost object](bugs/restore-skipped-lost-objects.md)
 - [After a restore, one newer journal made the cluster delete intact objects](bugs/restore-with-a-newer-node-deletes-objects.md)
 - [A restored copy of a cluster merged with its original](bugs/restored-copy-joins-original.md)
 - [After a restore, a newer saved map kept voters that the shards had lost](bugs/restored-map-keeps-lost-voters.md)
 - [A restore of disks of b42705b was briefly healthy, and an old gateway prevented the record check](bugs/restored-old-release-is-briefly-healthy.md)
 - [The status said "unrecoverable" for an extent whose nodes were only down](bugs/restored-row-unrecoverable-while-nodes-are-down.md)
 - [After a restore, the status reported a loss for the whole snapshot window](bugs/retained-extent-reports-false-loss.md)
+- [A rule that retains versions stalls a shard after the newest ones were deleted](bugs/retained-version-count-stalls-shard.md)
 - [Retiring a master key as the manual said lost objects, and nothing reported it](bugs/retired-master-key-loses-objects.md)
 - [Retries got 503 on a healthy cluster, or an incomplete result](bugs/retry-got-503-or-an-incomplete-result.md)
 - [A retry had another request ID than its first attempt, or none](bugs/retry-had-another-request-id.md)
+- [Tyto refused metadata that it had returned itself](bugs/returned-metadata-could-not-be-stored.md)
 - [A node that was cut off from the controller kept serving a revoked key](bugs/revoked-key-works-on-cut-off-node.md)
 - [The holders of a recent write discarded it after a rollback](bugs/rollback-drops-recent-write-silently.md)
 - [Two rolled-back nodes and a paused zone lost a write](bugs/rollback-of-two-nodes-with-zone-paused.md)
@@ -443,6 +467,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A leader whose disk stalled during a split kept the shard](bugs/stalled-leader-during-split.md)
 - [Fenced standbys outnumber a write's attempts](bugs/standbys-outnumber-attempts.md)
 - [The status did not show an unfinished upgrade](bugs/status-hides-unfinished-upgrade.md)
+- [The status misses slow disks, and misdescribes the loss of a zone](bugs/status-misses-slow-disks.md)
 - [Status omitted a failed journal disk](bugs/status-omits-failed-journal-disk.md)
 - [The status reported a leader's move as an outage, and partial sums as totals](bugs/status-reports-leader-move-as-outage.md)
 - [A node with a stopped clock accepts a revoked key (open)](bugs/stopped-clock-keeps-revoked-key.md)
@@ -466,13 +491,17 @@ Each entry records what was known when it was written: the problem, the options 
 - [The source of a lost move was still deleted in three cases](bugs/unprotected-source-of-lost-move.md)
 - [A node that could not be dialed blocked the replacement of lost voters](bugs/unreachable-node-blocks-voter-replacement.md)
 - [An unreadable `row-scan-progress` stays after a scrub: no bug](bugs/unreadable-scan-progress.md)
+- [The status said that reads fail, for an extent that no record references](bugs/unreferenced-extent-reported-as-unreadable.md)
 - [A sector that stayed unreadable after a write counted as repaired](bugs/unremapped-sector-counts-as-repaired.md)
 - [An upgrade from b35770d stayed unhealthy if a crashed node had lost its disks](bugs/upgrade-after-disk-loss-stays-unhealthy.md)
 - [An upgrade from b35770d stayed unhealthy if the cluster was ever rebuilt](bugs/upgrade-after-recover-stays-unhealthy.md)
 - [An upgrade during the divergence procedure forgot the divergence](bugs/upgrade-forgets-divergence.md)
 - [The clean-up of multipart uploads made every voter panic at every start](bugs/upload-cleanup-crash-loop.md)
+- [Listings of versions and of buckets take a gateway to twice its memory limit](bugs/version-and-bucket-listings-exceed-memory-limit.md)
+- [ListObjectVersions gets 503 if its page spans hundreds of shards](bugs/version-listing-reads-shards-in-sequence.md)
 - [A burst of calls was verified with a key that the issuer had withdrawn](bugs/withdrawn-issuer-key.md)
 - [The witnessed clock could overflow](bugs/witness-clock-overflow.md)
 - [A gateway repeated a refused PUT into the same fenced extent](bugs/writer-retries-fenced-extent.md)
 - [One restart stopped a shard that had five voters left](bugs/zone-and-journal-disk-then-restart.md)
 - [A gateway's crash, a zone and two disks lost an acknowledged object](bugs/zone-and-two-disks-lose-recent-put.md)
+- [With a zone down, the reboot of two machines stops the cluster](bugs/zone-down-and-two-reboots-stop-cluster.md)

@@ -99,7 +99,7 @@ func (s *Service) mayExpand() bool {
 }
 
 func (s *Service) mayEncodeRewrites() bool {
-	return s.encoder.HasPlacement(&extent.Row{IsMerged: true})
+	return s.encoder.HasPlacement(&extent.Row{IsExpanded: true})
 }
 
 // estimateTurns divides the encoded extents among consecutive passes. A pass that estimated all of a leader's 500,000
@@ -280,19 +280,19 @@ func (s *Service) serveEncode(ctx context.Context, _ rpc.Peer, request *EncodeRe
 	return &rpc.Empty{}, nil
 }
 
-// markMerged sets Row.IsMerged in the extents to which frames have moved, unless isMarked has them.
+// markMerged sets Row.IsMerged, and Row.IsExpanded if isExpanded, in the extents to which frames have moved, unless isMarked has them.
 // An extent that it misses is at worst merged again.
-func (s *Service) markMerged(ctx context.Context, frames []*extent.Frame, isMarked map[uint64]bool) {
+func (s *Service) markMerged(ctx context.Context, frames []*extent.Frame, isExpanded bool, isMarked map[uint64]bool) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	for _, frame := range frames {
 		if id := frame.Relocation.GetExtentId(); id != 0 && !isMarked[id] {
 			isMarked[id] = true
 			_ = s.config.Metadata.UpdateExtent(ctx, extent.ID(id), func(row *extent.Row) (*extent.Row, error) {
-				if row.IsMerged {
+				if row.IsMerged && (row.IsExpanded || !isExpanded) {
 					return nil, rows.ErrUnchanged
 				}
-				row.IsMerged = true
+				row.IsMerged, row.IsExpanded = true, row.IsExpanded || isExpanded
 				return row, nil
 			})
 		}

@@ -68,6 +68,7 @@ func TestColdExtentsAreMergedEncodedAndCompacted(t *testing.T) {
 		require.True(t, f.hasRow(large), "an extent without padding is not rewritten")
 		merged := rows[slices.IndexFunc(rows, (*extent.Row).GetIsMerged)]
 		require.Less(t, merged.Length, uint64(20*5000+4*extent.Alignment))
+		require.False(t, merged.IsExpanded, "no frame came from an encoded extent")
 
 		for index := range 6 {
 			f.deleteObject(fmt.Sprint("small", index))

@@ -63,7 +63,7 @@ func (s *Service) evacuateExtent(ctx context.Context, row *extent.Row) error {
 			s.metrics.scannedBytes.Add(float64(countPayloadBytes(frames)))
 			err := s.evacuateFrames(ctx, row, frames)
 			if err == nil && (row.IsMerged || row.IsEncoded()) {
-				s.markMerged(ctx, frames, isMarked)
+				s.markMerged(ctx, frames, row.IsExpanded || row.IsEncoded(), isMarked)
 			}
 			if err == nil && guardError == nil {
 				guardError = s.guard.CheckFrames(ctx, frames)

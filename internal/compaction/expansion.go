@@ -74,7 +74,7 @@ func (t *expansionTable) sumBytes(effect spaceEffect) int64 {
 // hasTemporaryReplicas reports whether row is the result of a rewrite, and awaits its encoding or the drop of its replicas.
 // Retained files do not count, because they are deleted before a disk becomes full.
 func (s *Service) hasTemporaryReplicas(row *extent.Row) bool {
-	return row.IsMerged && len(row.Disks) > 0 && (row.IsEncoded() || s.isCold(row)) && !s.isRetained(row)
+	return row.IsExpanded && len(row.Disks) > 0 && (row.IsEncoded() || s.isCold(row)) && !s.isRetained(row)
 }
 
 // classifyEncodedExtent sets the effect of next, which is encoded and qualifies by its dead share. It returns false if the

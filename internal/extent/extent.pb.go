@@ -252,7 +252,9 @@ type Row struct {
 	// Compaction has merged cold extents into this one, so another rewrite would remove little padding.
 	IsMerged bool `protobuf:"varint,57,opt,name=is_merged,json=isMerged,proto3" json:"is_merged,omitempty"`
 	// Set when fragments have replaced the replicas, or compaction has copied frames elsewhere. See Row.IsRetained.
-	Retention     *Retention `protobuf:"bytes,58,opt,name=retention,proto3" json:"retention,omitempty"`
+	Retention *Retention `protobuf:"bytes,58,opt,name=retention,proto3" json:"retention,omitempty"`
+	// Compaction has copied frames of an encoded extent into this one, so it needs more space than they did until it is encoded.
+	IsExpanded    bool `protobuf:"varint,59,opt,name=is_expanded,json=isExpanded,proto3" json:"is_expanded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,6 +462,13 @@ func (x *Row) GetRetention() *Retention {
 		return x.Retention
 	}
 	return nil
+}
+
+func (x *Row) GetIsExpanded() bool {
+	if x != nil {
+		return x.IsExpanded
+	}
+	return false
 }
 
 // Retention is the period for which superseded files are kept for a backup whose disk snapshots are not simultaneous.
@@ -932,7 +941,7 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x14\n" +
 	"\x05disks\x18\x04 \x03(\rR\x05disks\x12\x14\n" +
-	"\x05start\x18\x05 \x01(\x04R\x05start\"\x83\b\n" +
+	"\x05start\x18\x05 \x01(\x04R\x05start\"\xa4\b\n" +
 	"\x03Row\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12(\n" +
@@ -963,7 +972,9 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"layoutKind\x121\n" +
 	"\bencoding\x188 \x01(\v2\x15.tyto.extent.EncodingR\bencoding\x12\x1b\n" +
 	"\tis_merged\x189 \x01(\bR\bisMerged\x124\n" +
-	"\tretention\x18: \x01(\v2\x16.tyto.extent.RetentionR\tretentionB\x10\n" +
+	"\tretention\x18: \x01(\v2\x16.tyto.extent.RetentionR\tretention\x12\x1f\n" +
+	"\vis_expanded\x18; \x01(\bR\n" +
+	"isExpandedB\x10\n" +
 	"\x0e_reference_end\"\x7f\n" +
 	"\tRetention\x12\x1b\n" +
 	"\tend_epoch\x18\x01 \x01(\rR\bendEpoch\x12\x1d\n" +

@@ -108,7 +108,7 @@ type FragmentRequest struct {
 	IsLarge bool `protobuf:"varint,11,opt,name=is_large,json=isLarge,proto3" json:"is_large,omitempty"`
 	// Combine: a client waits, so nothing is throttled.
 	IsForClient bool `protobuf:"varint,12,opt,name=is_for_client,json=isForClient,proto3" json:"is_for_client,omitempty"`
-	// Write: the disk has a replica of the extent, or that is merged. It admits more of the disk's reserve.
+	// Write: the disk has a replica of the extent, or that has Row.is_expanded. It admits more of the disk's reserve.
 	ReturnsSpace bool `protobuf:"varint,13,opt,name=returns_space,json=returnsSpace,proto3" json:"returns_space,omitempty"`
 	// Write.
 	Data          []byte `protobuf:"bytes,15,opt,name=data,proto3" json:"data,omitempty"`

@@ -1,11 +1,14 @@
 package repair
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -37,5 +40,42 @@ func TestOnlyRepairTakesTheLastSpaceOfADisk(t *testing.T) {
 		m.setSpareBytes(m.row.GetDataFileLength())
 		plan := m.runToFixedPoint()
 		require.True(m.t, plan.isFullyPlaced(m.row, plan.listIntactDisks(m.row)))
+	})
+}
+
+func TestKnownIssueConcurrentMovesPassTheMoveReserve(t *testing.T) {
+	t.Parallel()
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const diskBytes, objectBytes = 100 << 20, 100 << 10
+		for range 8 {
+			f.writeClosed(objectBytes)
+		}
+		// The gateway has the fifth copy of every extent. Each other disk of its zone has room for one.
+		moveReserve := disk.GetMoveReserve(diskBytes)
+		var destinations []*disk.Disk
+		f.UpdateMap(func(snapshot *topology.Snapshot) {
+			for _, node := range f.GetZone("a") {
+				for id, device := range node.Disks {
+					if node != f.gateway {
+						entry, _ := snapshot.FindDisk(id)
+						entry.TotalBytes, entry.AvailableBytes = diskBytes, moveReserve+objectBytes*3/2
+						device.SetUsage(entry.TotalBytes, entry.AvailableBytes)
+						destinations = append(destinations, device)
+					}
+				}
+			}
+		})
+		f.drainNodes(f.gateway)
+		// A node reports the usage of a nearly full disk as often.
+		f.advance(2 * time.Second)
+		var violation error
+		for _, device := range destinations {
+			usage, err := device.Usage()
+			require.NoError(t, err)
+			if usage.AvailableBytes < moveReserve {
+				violation = fmt.Errorf("a destination has %d bytes available, expected at least %d", usage.AvailableBytes, moveReserve)
+			}
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }

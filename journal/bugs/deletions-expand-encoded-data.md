@@ -15,6 +15,6 @@ The same kind was in a rewrite for a decommission, in the moves of a decommissio
 **Cost.** While nothing can be encoded, an 8+7 extent keeps its garbage until about 62% is dead. A decommission waits if its destinations would have less than 1.5 times their reserve.
 
 **Tests.** These fail on the former code: `TestDeletionsFreeSpaceInAFullEncodedCluster` (in one of its two modes, in one run), `TestWithoutEncodingOnlyEvacuationsThatFreeSpaceStart`,
-`TestRewriteForADecommissionStaysOutOfTheReserves`, `TestBackgroundWritesLeaveTheHeadroomOfClients`, `TestOnlyAMergedExtentIsEncodedInTheSecondHalfOfTheReserve`, and the simulation's
+`TestRewriteForADecommissionStaysOutOfTheReserves`, `TestBackgroundWritesLeaveTheHeadroomOfClients`, `TestOnlyAnExpandedExtentIsEncodedInTheSecondHalfOfTheReserve`, and the simulation's
 `TestDeletionsRefuseNoWriteInANearlyFullCluster`. `TestOnlyRepairTakesTheLastSpaceOfADisk` covers the moves.
 `TestDeletionsFreeAFullClusterDespiteFaults` passed on the former code with two seeds, because the simulation's encodings take no time.

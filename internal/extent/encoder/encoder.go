@@ -130,7 +130,7 @@ func (e *Encoder) HasPlacement(row *extent.Row) bool { return e.planEncoding(row
 
 // returnsSpace reports whether a fragment of row on a disk precedes a larger deletion there, or completes a rewrite that has used the reserve.
 func returnsSpace(row *extent.Row, id topology.DiskID) bool {
-	return row.IsMerged || slices.Contains(row.ListCompleteDisks(), id)
+	return row.IsExpanded || slices.Contains(row.ListCompleteDisks(), id)
 }
 
 // planEncoding returns nil without a disk for every fragment.

@@ -289,7 +289,7 @@ func TestEncodingUsesMoreOfTheReserveOfADiskWithAReplica(t *testing.T) {
 	})
 }
 
-func TestOnlyAMergedExtentIsEncodedInTheSecondHalfOfTheReserve(t *testing.T) {
+func TestOnlyAnExpandedExtentIsEncodedInTheSecondHalfOfTheReserve(t *testing.T) {
 	const diskSize, availableBytes = 50 << 20, 400 << 10
 	runWithClosedExtent(t, 100<<10, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node, object *extenttest.Object) {
 		cluster.UpdateMap(func(snapshot *topology.Snapshot) {
@@ -302,11 +302,13 @@ func TestOnlyAMergedExtentIsEncodedInTheSecondHalfOfTheReserve(t *testing.T) {
 		})
 		id := object.GetExtent()
 		require.ErrorIs(t, gateway.NewEncoder().Encode(t.Context(), id), encoder.ErrNotEncodable)
+		updateRow(t, cluster, id, func(row *extent.Row) { row.IsMerged = true })
+		require.ErrorIs(t, gateway.NewEncoder().Encode(t.Context(), id), encoder.ErrNotEncodable, "a merge of new data")
 
 		// Repair cannot complete the replica that a full disk has refused.
 		shortDisk := cluster.GetRow(id).Disks[4]
 		cluster.TruncateReplica(shortDisk, id, extent.Alignment)
-		updateRow(t, cluster, id, func(row *extent.Row) { row.IsMerged, row.IncompleteDisks = true, []topology.DiskID{shortDisk} })
+		updateRow(t, cluster, id, func(row *extent.Row) { row.IsExpanded, row.IncompleteDisks = true, []topology.DiskID{shortDisk} })
 		encodeAndDropReplicas(t, cluster, id)
 		gateway.RequireReadable(object)
 	})

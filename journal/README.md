@@ -221,6 +221,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [`--cluster-id` was ignored if it was blank, or if the node ran an older release](bugs/cluster-id-ignored.md)
 - [A read of the committed map missed a page](bugs/committed-map-read-misses-page.md)
 - [A seed that missed a change of addresses refused the moved members](bugs/common-seed-refuses-moved-members.md)
+- [A decommission takes the remaining disks of its zone to their reserves](bugs/concurrent-moves-pass-the-move-reserve.md)
 - [A conditional write was applied twice](bugs/conditional-call-applied-twice.md)
 - [Concurrent conditional DeleteObjects left their outcomes in every voter's memory](bugs/conditional-delete-memory-leak.md)
 - [The console and the alerts understated faults](bugs/console-and-alerts.md)
@@ -332,6 +333,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [An extent with a misleading sample could wait for its measurement for ever](bugs/measurements-starve.md)
 - [A merge made a replaced journal store count as diverged](bugs/merge-marks-replaced-store-diverged.md)
 - [After a merge, a key's only version could fail a condition on its own date](bugs/merge-raises-tombstone-floor.md)
+- [Encodings of merged small objects used up the reserves of a full zone](bugs/merged-encodings-exhaust-a-full-zone.md)
 - [One SSE-C object failed a listing with metadata, and ended `mc mirror` with exit code 0](bugs/metadata-listing-fails-on-sse-c-object.md)
 - [A voter that missed 18 generations of splits could not complete a majority](bugs/missed-ancestor-splits.md)
 - [New shards stopped when a second zone failed just after the first returned](bugs/missed-split-then-second-zone.md)

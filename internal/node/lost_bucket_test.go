@@ -6,10 +6,28 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/client/table"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/topology"
 )
+
+func (c *testCluster) requireOnlyDeletionsAllowed(bucket string) {
+	stored, err := c.getObjects("b2").GetBucketPolicy(c.t.Context(), bucket)
+	require.NoError(c.t, err)
+	policy, err := access.ValidateBucketPolicy(stored.Text, bucket)
+	require.NoError(c.t, err)
+	principal := &access.Principal{Key: &topology.AccessKey{Id: "key"}}
+	for request, expected := range map[access.Request]bool{
+		{Action: access.GetObject, Bucket: bucket, Key: "key"}:    false,
+		{Action: "s3:ListBucket", Bucket: bucket}:                 false,
+		{Action: access.DeleteObject, Bucket: bucket, Key: "key"}: true,
+		{Action: "s3:DeleteBucketPolicy", Bucket: bucket}:         true,
+	} {
+		require.Equal(c.t, expected, principal.Allows(&request, policy, nil), request.Action)
+	}
+}
 
 func TestRecordsOfALostBucketRowGetABucketAfterARestore(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
@@ -50,6 +68,7 @@ func TestRecordsOfALostBucketRowGetABucketAfterARestore(t *testing.T) {
 			bucket, err := client.GetBucket(ctx, recoveredNames[name])
 			require.NoError(t, err)
 			require.Equal(t, versioning, bucket.GetVersioning())
+			cluster.requireOnlyDeletionsAllowed(bucket.Name)
 		}
 	})
 }

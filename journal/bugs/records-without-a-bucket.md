@@ -13,6 +13,10 @@ A second read of the records, after the list of buckets, tells a lost row from a
 
 **Rejected.** Deleting such records: a missing row proves nothing (I12), and the bytes may be the only copy. Restoring the former name: only the lost row had it.
 
-**Cost.** Two reads of one row for each bucket in each pass, which now needs the root shard at its start. The bucket has no policy, so keys with a grant for every bucket can read it.
+**Cost.** Two reads of one row for each bucket in each pass, which now needs the root shard at its start.
+
+**The first fix leaked.** The bucket had no policy. A second tester restored across the deletion of buckets, and a default key read 6 and 7 of 12 deleted objects that their policies had always denied.
+The bucket now gets a policy that denies everything but deletions, which only a key without grants can remove. Such a key could have removed the former policy too.
+That tester also saw that a versioned bucket with only current versions returns without a versioning status, so its versions must be deleted by ID.
 
 **Test.** `TestRecordsOfALostBucketRowGetABucketAfterARestore`.

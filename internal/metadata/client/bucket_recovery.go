@@ -11,6 +11,12 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 )
 
+// recoveredPolicyFormat takes the bucket's name. The lost policy may have denied any request, so this one permits only deletions
+// until a key without grants removes it.
+const recoveredPolicyFormat = `{"Version": "2012-10-17", "Statement": [{"Sid": "RecoveredBucket", "Effect": "Deny", "Principal": "*", ` +
+	`"NotAction": ["s3:DeleteObject", "s3:DeleteObjectVersion", "s3:DeleteBucket"], ` +
+	`"Resource": ["arn:aws:s3:::%[1]s", "arn:aws:s3:::%[1]s/*"]}]}`
+
 // RestoreBucketRows creates the bucket "recovered-ID" for each bucket ID that has objects or versions and no row, as after
 // a restore or a forced recovery. It returns the names that it has created, also with an error.
 //
@@ -67,15 +73,16 @@ func (c *Client) restoreBucketRow(ctx context.Context, id uint64) (*metadata.Buc
 	if err != nil {
 		return nil, err
 	}
+	configuration := &metadata.BucketConfiguration{Policy: fmt.Appendf(nil, recoveredPolicyFormat, name)}
 	if versionKey != nil {
-		configuration := &metadata.BucketConfiguration{Versioning: metadata.Versioning_VERSIONING_ENABLED}
+		configuration.Versioning = metadata.Versioning_VERSIONING_ENABLED
 		return c.createBucket(ctx, name, id, metadata.EncodeMessage(configuration))
 	}
 	objectKey, err := c.findFirstKey(ctx, metadata.MainTable, span)
 	if objectKey == nil {
 		return nil, err
 	}
-	return c.createBucket(ctx, name, id, nil)
+	return c.createBucket(ctx, name, id, metadata.EncodeMessage(configuration))
 }
 
 // findFirstKey returns nil if rowTable has no row in span.

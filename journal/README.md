@@ -161,9 +161,12 @@ Each entry records what was known when it was written: the problem, the options 
 - [Independent test of the core of release 0.4](reviews/core-of-release-0.4.md)
 - [Independent test of erasure coding](reviews/erasure-coding.md)
 - [Independent test of the fixes to policies, web identity keys, the audit log and response headers](reviews/fixes-of-access.md)
+- [Independent test of the ballast](reviews/fixes-of-full-disks.md)
 - [Test of the fixes to master keys, migration, failover and balancing](reviews/fixes-of-keys-and-failover.md)
 - [Repair, decommission, space, the fifth copy and the advice on disks](reviews/fixes-of-repair-and-the-fifth-copy.md)
+- [Independent test of the fixes to restores](reviews/fixes-of-restores.md)
 - [Test of the fixes for conditional calls, self-copies, sessions and idle uploads](reviews/fixes-of-retries-and-sessions.md)
+- [Independent test of the account of space](reviews/fixes-of-space.md)
 - [Review of forced recovery by exclusion](reviews/forced-recovery-design.md)
 - [Forced recovery on real processes](reviews/forced-recovery-on-real-processes.md)
 - [Three extent faults that had been fixed on an inferred cause](reviews/inferred-extent-faults.md)

@@ -52,3 +52,22 @@ func TestKnownIssueRebootWithEightVotersWaitsAgainForAMissedSplit(t *testing.T) 
 		c.requireValue(2, "z", "value")
 	})
 }
+
+func TestKnownIssueFiveAbsentFormerVotersStopAShardAfterAReboot(t *testing.T) {
+	runCluster(t, withNineSpares, func(t *testing.T, c *testCluster) {
+		c.moveVoters(1, 9)
+		c.put(1, "key", "value")
+		time.Sleep(3 * recoveryWait)
+		c.crashEach(c.Nodes)
+		runningNodes := c.Nodes[5:]
+		c.restartEach(runningNodes)
+		time.Sleep(absenceTimeout)
+		knownissue.ExpectFailure(t, c.checkLeaderWithin(1, absenceTimeout))
+
+		// A former voter that is not in the cluster map, as after a decommission, does not count.
+		c.crashEach(runningNodes)
+		c.removeInitialNodesFromMaps(c.Nodes[9:])
+		c.restartEach(c.Nodes[9:])
+		c.requirePromptValue(1, "key", "value")
+	})
+}

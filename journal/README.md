@@ -207,6 +207,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A sector that stayed unreadable blocked the seal of an extent](bugs/bad-sector-blocks-seal.md)
 - [Under a constant load, leaders, voters and the controller moved without end](bugs/balancing-never-ends.md)
 - [The controller returned shards to a node that had handed them over as slow](bugs/balancing-refills-slow-node.md)
+- [On a full XFS disk the ballast drained, and every request got 503](bugs/ballast-drains-on-xfs.md)
 - [DeleteObjects did not report that a removed version `null` was a marker](bugs/batch-omitted-a-removed-null-marker.md)
 - [A blocked log hung the cluster](bugs/blocked-log-hangs-cluster.md)
 - [Changes to one bucket make the other buckets of its shard answer 503](bugs/bucket-floor-locks-out-other-buckets.md)

@@ -112,7 +112,7 @@ func (d *Disk) refillBallastLocked(usage Usage) (Usage, error) {
 	}
 	b.targetBytes = max(b.targetBytes, length)
 	if nextLength := min(b.targetBytes, length+spareBytes/Alignment*Alignment); nextLength > length {
-		err = d.setBallastLength(length, nextLength)
+		err = d.growBallast(length, nextLength)
 		usage.AvailableBytes -= b.length.Load() - length
 	}
 	for err == nil && b.length.Load() > 0 && b.inodeCount < ballastInodeCount {
@@ -124,6 +124,23 @@ func (d *Disk) refillBallastLocked(usage Usage) (Usage, error) {
 		}
 	}
 	return usage, err
+}
+
+// growBallast gets as close to maxLength as the file system allows, and returns ENOSPC if it falls short.
+// XFS refuses an allocation of all available bytes, so each ENOSPC halves the step.
+func (d *Disk) growBallast(length, maxLength uint64) (err error) {
+	for stepBytes := maxLength - length; stepBytes > 0; stepBytes = min(stepBytes, maxLength-length) {
+		err = d.setBallastLength(length, length+stepBytes)
+		switch {
+		case err == nil:
+			length += stepBytes
+		case errors.Is(err, syscall.ENOSPC):
+			stepBytes = stepBytes / 2 / Alignment * Alignment
+		default:
+			return err
+		}
+	}
+	return err
 }
 
 func (d *Disk) readBallastLength() (length uint64, err error) {

@@ -112,3 +112,21 @@ func TestGrowthOfTheBallastNeverMakesADiskFull(t *testing.T) {
 	device.SetUsage(testDiskBytes, 2*GetReserve(testDiskBytes))
 	require.Equal(t, GetMoveReserve(testDiskBytes), resizeTestBallast(t, device).AvailableBytes)
 }
+
+func TestBallastRefillsIfAnAllocationNeedsMoreThanItsLength(t *testing.T) {
+	t.Parallel()
+	const overheadBytes = 5 * Alignment
+	device := newDiskWithBallast(t)
+	device.backend.(*memoryFS).allocationOverheadBytes = overheadBytes
+	device.TakeFreeSpace()
+	require.NoError(t, device.WriteFileAtomic(device.Join("file"), make([]byte, testBallastBytes/2)))
+	device.TakeFreeSpace()
+	length := device.ballast.length.Load()
+
+	const freedBytes = testBallastBytes / 4
+	device.SetUsage(testDiskBytes, freedBytes)
+	usage, err := device.ResizeBallast(testBallastBytes/2, testBallastBytes/2)
+	require.ErrorIs(t, err, ErrFull)
+	require.Equal(t, length+freedBytes-overheadBytes, device.ballast.length.Load())
+	require.EqualValues(t, overheadBytes, usage.AvailableBytes)
+}

@@ -118,6 +118,8 @@ type memoryFS struct {
 	// maxInodeCount is 0 for no limit. These two are under mutex too.
 	maxInodeCount    uint64
 	enforcesCapacity bool
+	// allocationOverheadBytes must remain free after a Preallocate, as on XFS. It is under mutex.
+	allocationOverheadBytes int
 }
 
 func (m *memoryFS) getInodeUsage() (totalCount, availableCount uint64) {

@@ -240,7 +240,16 @@ func (f *memoryFile) Sync() error     { return f.access(false, f.node.sync) }
 func (f *memoryFile) SyncData() error { return f.Sync() }
 
 // SyncTo makes nothing durable, like sync_file_range.
-func (*memoryFile) SyncTo(int64) (bool, error)     { return false, nil }
-func (*memoryFile) Preallocate(int64, int64) error { return nil }
-func (*memoryFile) Prefetch(int64, int64) error    { return nil }
-func (*memoryFile) Fd() uintptr                    { return vfs.InvalidFd }
+func (*memoryFile) SyncTo(int64) (bool, error) { return false, nil }
+
+// Preallocate reserves nothing. It fails if length and allocationOverheadBytes exceed the free space.
+func (f *memoryFile) Preallocate(offset, length int64) error {
+	f.owner.mutex.Lock()
+	defer f.owner.mutex.Unlock()
+	if f.owner.allocationOverheadBytes == 0 {
+		return nil
+	}
+	return f.owner.checkGrowthLocked(f.node, int(offset+length)+f.owner.allocationOverheadBytes)
+}
+func (*memoryFile) Prefetch(int64, int64) error { return nil }
+func (*memoryFile) Fd() uintptr                 { return vfs.InvalidFd }

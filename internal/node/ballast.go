@@ -45,6 +45,10 @@ func (n *Node) keepBallast(ctx context.Context, target *nodeDisk) {
 	var usage disk.Usage
 	var err error
 	for isRunning := true; isRunning && target.Err() == nil; isRunning = clock.Sleep(ctx, ballastCheckInterval) {
+		// The node may still return to release 0.4, which cannot release a ballast.
+		if !n.hasCurrentFormat.Load() {
+			continue
+		}
 		var storeDisk *disk.Disk
 		if directory := n.stores.GetDirectory(); directory != nil {
 			storeDisk = directory.Disk.Disk

@@ -4,15 +4,19 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"io/fs"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/extent/store"
+	"github.com/tyto-store/tyto/internal/node/journalstore"
 	"github.com/tyto-store/tyto/internal/object"
 )
 
@@ -182,5 +186,27 @@ func TestJournalsThatCannotMoveRefuseGrowthAndAcceptDeletionsOfTheSameBatch(t *t
 		device := cluster.configs[followers[0]].JournalDisk
 		require.NoError(t, device.FS().Remove(device.Join("growth")))
 		cluster.waitUntil(func() error { return cluster.putObject("a1", "bucket", "key0", "content") })
+	})
+}
+
+func TestBallastTakesNoSpaceUntilADowngradeIsRefused(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		target, reserve := &nodeDisk{Disk: newSmallDisk()}, disk.GetReserve(smallDiskBytes)
+		require.NoError(t, target.MakeDirectory(target.Join(store.DirectoryName)))
+		require.NoError(t, target.WriteFileAtomic(target.Join(store.DirectoryName, "extent"), make([]byte, 2*reserve)))
+		n := &Node{disks: []*nodeDisk{target}, dataDisks: []*nodeDisk{target}, stores: &journalstore.Manager{}}
+		require.True(t, n.saveMap(target, buildMapWithVersions(5, 4)))
+		target.SetUsage(smallDiskBytes, reserve*3/4)
+		go n.keepBallast(t.Context(), target)
+		time.Sleep(time.Second)
+		_, err := target.FS().Stat(target.Join("reserved-space"))
+		require.ErrorIs(t, err, fs.ErrNotExist)
+
+		require.True(t, n.saveMap(target, buildMapWithVersions(5, 5)))
+		time.Sleep(time.Second)
+		info, err := target.FS().Stat(target.Join("reserved-space", "blocks"))
+		require.NoError(t, err)
+		require.Positive(t, info.Size())
 	})
 }

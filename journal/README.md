@@ -264,6 +264,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A deletion hold stopped rebalancing in the simulation](bugs/deletion-hold-stops-simulated-growth.md)
 - [A deletion that overlapped a rebuild escaped the record check](bugs/deletion-overlaps-a-rebuild.md)
 - [Deletions filled an encoded cluster, and writes did not resume](bugs/deletions-expand-encoded-data.md)
+- [Journals that fill their own disks stop, and deletions use up the ballast](bugs/deletions-stop-journals-that-filled-their-disks.md)
 - [A stored `Deny` denied nothing](bugs/deny-that-never-matches.md)
 - [A node refused the documented minimum of descriptors](bugs/descriptor-limit-off-by-one.md)
 - [`tyto dev` could not reopen its directory after a decommission](bugs/dev-cannot-reopen.md)
@@ -502,6 +503,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [An upgrade from b35770d stayed unhealthy if a crashed node had lost its disks](bugs/upgrade-after-disk-loss-stays-unhealthy.md)
 - [An upgrade from b35770d stayed unhealthy if the cluster was ever rebuilt](bugs/upgrade-after-recover-stays-unhealthy.md)
 - [An upgrade during the divergence procedure forgot the divergence](bugs/upgrade-forgets-divergence.md)
+- [A node that was upgraded on a full disk could not return to release 0.4](bugs/upgrade-of-full-cluster-takes-the-reserve.md)
 - [The clean-up of multipart uploads made every voter panic at every start](bugs/upload-cleanup-crash-loop.md)
 - [Listings of versions and of buckets take a gateway to twice its memory limit](bugs/version-and-bucket-listings-exceed-memory-limit.md)
 - [ListObjectVersions gets 503 if its page spans hundreds of shards](bugs/version-listing-reads-shards-in-sequence.md)

@@ -27,6 +27,8 @@ A sync is never repeated. The file's length is the only state, so a restart need
 | It never shrinks | A ballast that followed the data downwards freed its space some seconds after an encoding, so the free space changed without any write. |
 | An operation with a path gets an inode before any bytes | The first version chose by the free bytes. With neither left, it drained the bytes and released no inode, and every request got 503. |
 | Fences get only half of the inodes | After a restart of all nodes, the fences of the open extents took all 64 inodes of the first version, and six stores failed. |
+| A refill halves its step after `ENOSPC` | The first version allocated all free bytes at once, [which XFS refuses](../bugs/ballast-drains-on-xfs.md). |
+| It is allocated only once a downgrade is refused | The first version [took the reserve of a node that then returned to 0.4](../bugs/upgrade-of-full-cluster-takes-the-reserve.md). |
 | The directory is `reserved-space` | It was `ballast`, which collided with the file of that name that a test script, like an operator, puts on a disk. |
 
 **Measured** on nine processes with tmpfs disks of 200 MiB, while another program took every free byte each 20 ms, on a saturated machine. In each of two fillings:

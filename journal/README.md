@@ -241,6 +241,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A seal took referenced, damaged batches for a torn write](bugs/damaged-first-batch-seals-empty.md)
 - [A date with a zone name such as `CET` was read as UTC](bugs/date-zone-read-as-utc.md)
 - [A dead extent with a lost header repeated the scan of all records](bugs/dead-extent-repeats-reference-scan.md)
+- [After a reboot, five dead former voters stop shards whose nine voters run](bugs/dead-former-voters-stop-reboot.md)
 - [Without a majority, a copy took over 7 s to get its 503](bugs/deadline-exceeded-without-majority.md)
 - [A running decommission undid its cancellation](bugs/decommission-cancel-ignored.md)
 - [A decommission removed the nodes with the only copies of objects](bugs/decommission-drops-last-copy.md)
@@ -406,6 +407,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A restart during a split stopped the new shard while a zone was down](bugs/restart-during-split-stops-new-shard.md)
 - [The polls of 1,500 recovering shards kept them from recovering](bugs/restart-poll-storm.md)
 - [A node used access keys of any age](bugs/restarted-node-accepts-revoked-key.md)
+- [After a restore across a merge and voter moves, some keys have no leader in either history](bugs/restore-across-merge-leaves-no-leader.md)
 - [`tyto restore` missed differences, and failed under a policy that requires encryption](bugs/restore-compared-too-little.md)
 - [After a restore across voter moves, two groups led one shard](bugs/restore-forks-shard.md)
 - [`tyto restore` removed versions, or replaced concurrent writes, and exited with 0](bugs/restore-ignored-concurrent-changes.md)

@@ -126,8 +126,9 @@ class Cluster:
 
 
 @contextmanager
-def run_cluster(directory: Path, server_arguments: list[str]) -> Iterator[Cluster]:
-    command = [str(TYTO_BINARY), "dev", "--dir", str(directory), "--base-port", "-1", "--", *server_arguments]
+def run_cluster(directory: Path, server_arguments: list[str], base_port: int = -1) -> Iterator[Cluster]:
+    command = [str(TYTO_BINARY), "dev", "--dir", str(directory), "--base-port", str(base_port), "--"]
+    command += server_arguments
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
         try:
             wait_until(

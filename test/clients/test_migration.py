@@ -1,5 +1,6 @@
 """Copies between MinIO and Tyto with mc and rclone, and the commands of docs/migration.md as printed."""
 
+import fcntl
 import gzip
 import hashlib
 import io
@@ -10,6 +11,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 from collections.abc import Iterator
 from email.header import decode_header, make_header
 from pathlib import Path
@@ -395,9 +397,20 @@ def test_non_ascii_headers_survive_a_migration_and_a_backup(shell: Shell) -> Non
     assert actual["ContentDisposition"] == 'attachment; filename="%C3%B6.csv"'
 
 
-def test_restore_over_the_original_replaces_lost_objects(minio: Endpoint, tmp_path: Path) -> None:
+@pytest.fixture
+def base_port() -> Iterator[int]:
+    """Ports for a cluster that is reopened. Another test can take those of `--base-port -1` meanwhile."""
+    port = 19000
+    with Path(tempfile.gettempdir(), f"tyto-ports-{port}.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield port
+
+
+def test_restore_over_the_original_replaces_lost_objects(
+    minio: Endpoint, base_port: int, tmp_path: Path
+) -> None:
     directory, content = tmp_path / "cluster", b"content" * 10_000
-    with run_cluster(directory, []) as cluster:
+    with run_cluster(directory, [], base_port) as cluster:
         lake = Store(cluster.get_endpoints("a")[0], "restored")
         backup = Store(minio, "backup")
         for store in lake, backup:
@@ -407,7 +420,7 @@ def test_restore_over_the_original_replaces_lost_objects(minio: Endpoint, tmp_pa
         if path.is_file():
             path.unlink()
     (directory / "cluster.json").unlink()
-    with run_cluster(directory, []) as cluster:
+    with run_cluster(directory, [], base_port) as cluster:
         shell = Shell(minio, cluster.get_endpoints("a")[0], tmp_path)
         try:
             result = shell.run_commands("scripts/sync-bucket.py old:backup tyto:restored")
@@ -419,9 +432,9 @@ def test_restore_over_the_original_replaces_lost_objects(minio: Endpoint, tmp_pa
     shutil.rmtree(directory)
 
 
-def test_restoring_snapshots_as_printed(tmp_path: Path) -> None:
+def test_restoring_snapshots_as_printed(base_port: int, tmp_path: Path) -> None:
     directory = tmp_path / "tyto-dev"
-    with run_cluster(directory, []) as original:
+    with run_cluster(directory, [], base_port) as original:
         lake = Store(original.get_endpoints("a")[0], "lake")
         lake.client.create_bucket(Bucket="lake")
         lake.client.put_object(Bucket="lake", Key="key", Body=b"content", ServerSideEncryption="AES256")

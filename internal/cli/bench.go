@@ -74,6 +74,8 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&config.Multipart, "multipart", false, "send each PUT as a multipart upload of one part")
 	flags.IntVar(&config.Objects, "objects", 0, "objects written before the measurement (default by workload and number of servers)")
 	flags.IntVar(&config.Connections, "connections", 0, "connections, spread over the endpoints (default by workload)")
+	flags.DurationVar(&config.PartitionInterval, "partition-interval", 0,
+		"mixed: interval after which new files, and half of the reads, move to new prefixes (default: never)")
 	flags.IntVar(&config.Writers, "writers", 0, "hot-key: additional connections that overwrite the key (default: --write-rate times the PUT limit, from 64 to 4096)")
 	flags.Float64Var(&config.WriteRate, "write-rate", 0, "hot-key: overwrites per second (default 5000)")
 	flags.IntVar(&config.Probes, "probes", 8, "keys whose availability gaps are measured")

@@ -9,6 +9,7 @@ type metrics struct {
 	commands, entries, messages, envelopes prometheus.Counter
 	logBytes, elections, snapshots         prometheus.Counter
 	splits, merges, waitingReads           prometheus.Counter
+	transfers, handovers                   prometheus.Counter
 	earlyFlushes                           prometheus.Counter
 	lateCommits                            prometheus.Counter
 	readProbes                             prometheus.Counter
@@ -37,6 +38,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	m.lateCommits = newCounter("late_commits", "Commits that were late, so that deferred appends were sent early.")
 	m.logBytes = newCounter("log_bytes", "Bytes written to the log, with padding.")
 	m.elections = newCounter("elections_won", "Terms in which a local replica became leader.")
+	m.transfers = newCounter("leader_transfers", "Leaderships passed to a chosen successor, for any reason.")
+	m.handovers = newCounter("leader_handovers", "Attempts to give up a leadership because this node was slow, partitioned or short of space.")
 	m.snapshots = newCounter("installed_snapshots", "Snapshots installed.")
 	m.earlyFlushes = newCounter("early_flushes", "Flushes ahead of a split or an incoming snapshot, which would otherwise block writes for that long.")
 	m.splits = newCounter("applied_splits", "Splits applied by a local replica.")

@@ -90,6 +90,7 @@ func (r *Replica) TransferLeadership(ctx context.Context, to topology.StoreID) e
 		}
 		for _, successor := range g.listSuccessors(to) {
 			if successor.MatchIndex == g.log.getLast().index {
+				g.store.metrics.transfers.Inc()
 				g.resign(successor.Store, "leadership transfer")
 				return true, nil
 			}
@@ -145,6 +146,7 @@ func (g *group) startHandover(reason string, isRequired bool) {
 		return
 	}
 	l.isHandingOver = true
+	g.store.metrics.handovers.Inc()
 	g.logger.Warn("handing over leadership", "reason", reason)
 	g.store.startWorker(func() error {
 		ctx, cancel := context.WithTimeout(g.store.ctx, 2*g.getTiming().LeaseDuration)

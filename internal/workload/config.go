@@ -72,6 +72,8 @@ type Config struct {
 	// Objects is the number of objects written before the measurement.
 	Objects     int
 	Connections int
+	// PartitionInterval, unless 0, is how long mixed writes new files under one partition prefix.
+	PartitionInterval time.Duration
 	// Writers and WriteRate are the connections and the overwrites per second of hot-key.
 	Writers   int
 	WriteRate float64
@@ -208,6 +210,8 @@ func (c *Config) applyDefaults() (*definition, error) {
 		return nil, fmt.Errorf("settle timeout %v: expected the metrics URLs of the nodes", c.SettleTimeout)
 	case !(c.SearchPrecision >= 0.01 && c.SearchPrecision <= 1):
 		return nil, fmt.Errorf("search precision %v: expected 0.01 to 1", c.SearchPrecision)
+	case c.PartitionInterval < 0 || c.PartitionInterval > 0 && c.Workload != "mixed":
+		return nil, fmt.Errorf("partition interval %v with workload %q: expected a positive duration and mixed", c.PartitionInterval, c.Workload)
 	case c.Objects > maxKeyCount/2:
 		return nil, fmt.Errorf("objects %d: expected at most %d", c.Objects, maxKeyCount/2)
 	case c.ClientIndex < 0 || c.ClientIndex >= c.getClientCount():

@@ -15,8 +15,12 @@ import (
 	"github.com/tyto-store/tyto/internal/sigv4"
 )
 
-// connectionsPerSource keeps one source address well inside the ephemeral port range.
-const connectionsPerSource = 10000
+const (
+	// connectionsPerSource keeps one source address well inside the ephemeral port range.
+	connectionsPerSource = 10000
+	// idleTimeout is below the time after which a Tyto server closes an idle connection.
+	idleTimeout = 4 * time.Minute
+)
 
 // endpoint is one S3 server.
 type endpoint struct {
@@ -63,6 +67,9 @@ type connection struct {
 	ordinal    int
 	bufferSize int
 
+	// lastUse is the time of the dial or of the last request.
+	lastUse time.Time
+
 	socket   net.Conn
 	reader   *bufio.Reader
 	output   []byte
@@ -101,7 +108,7 @@ func (c *connection) connect() (err error) {
 	if c.reader == nil {
 		c.reader = bufio.NewReaderSize(nil, c.bufferSize)
 	}
-	c.socket, c.raw = socket, nil
+	c.socket, c.raw, c.lastUse = socket, nil, time.Now()
 	c.reader.Reset(socket)
 	if tcp, isTCP := socket.(*net.TCPConn); isTCP {
 		c.raw, err = tcp.SyscallConn()
@@ -116,10 +123,18 @@ func (c *connection) close() {
 	}
 }
 
+// closeIfExpired closes a connection that the server may have closed as idle. The next request dials again.
+func (c *connection) closeIfExpired() {
+	if time.Since(c.lastUse) > idleTimeout {
+		c.close()
+	}
+}
+
 // startRequest signs r and formats its header into c.output, to which a body may be appended.
 func (c *connection) startRequest(r *request) {
-	if now := time.Now(); now.Unix() != c.timestampSecond {
-		c.timestamp, c.timestampSecond = now.UTC().Format(sigv4.TimeFormat), now.Unix()
+	c.lastUse = time.Now()
+	if c.lastUse.Unix() != c.timestampSecond {
+		c.timestamp, c.timestampSecond = c.lastUse.UTC().Format(sigv4.TimeFormat), c.lastUse.Unix()
 	}
 	required := [...]sigv4.Field{
 		{Name: "host", Value: c.endpoint.host},

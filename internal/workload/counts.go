@@ -14,6 +14,10 @@ const (
 	socketWritesMetric = "tyto_rpc_socket_writes_total"
 	requestsMetric     = "tyto_s3_requests_total"
 	shardCountMetric   = "tyto_node_known_shards"
+	splitsMetric       = "tyto_journal_applied_splits_total"
+	mergesMetric       = "tyto_journal_applied_merges_total"
+	snapshotsMetric    = "tyto_journal_installed_snapshots_total"
+	electionsMetric    = "tyto_journal_elections_won_total"
 	cpuMetric          = "process_cpu_seconds_total"
 )
 
@@ -22,7 +26,7 @@ var (
 	// readHandlerMetrics count the validations and extent reads of a server that lacks callsMetric.
 	readHandlerMetrics = []string{"tyto_coherence_requests_total", "tyto_extent_memory_reads_total", "tyto_extent_disk_reads_total"}
 	// shardChangeMetrics count splits, merges and the snapshots that move a voter.
-	shardChangeMetrics = []string{"tyto_journal_applied_splits_total", "tyto_journal_applied_merges_total", "tyto_journal_installed_snapshots_total"}
+	shardChangeMetrics = []string{splitsMetric, mergesMetric, snapshotsMetric}
 )
 
 // nonReadMethodIDs are the RPC methods that no GET or HEAD causes. Every other method counts for
@@ -43,8 +47,9 @@ type Counts struct {
 	HostCount  int `json:"hosts"`
 	ShardCount int `json:"shards"`
 	// HasShardChanges reports a split, a merge or a voter move.
-	HasShardChanges bool `json:"has_shard_changes"`
-	HasElections    bool `json:"has_elections"`
+	HasShardChanges bool        `json:"has_shard_changes"`
+	HasElections    bool        `json:"has_elections"`
+	ChangeRates     ChangeRates `json:"changes_per_second"`
 
 	// CallsPerGet counts HEAD as GET. It includes a node's calls to itself, which readHandlerMetrics
 	// cannot tell apart. The other figures for calls count only those between nodes.
@@ -67,6 +72,36 @@ type Counts struct {
 
 	// CounterRates holds each counter that increased, per second and summed over the nodes.
 	CounterRates map[string]float64 `json:"counters_per_second"`
+}
+
+// ChangeRates holds the changes of shards per second. Servers before release 0.5 report no LeaderMoves and no Handovers.
+type ChangeRates struct {
+	Splits float64 `json:"splits"`
+	Merges float64 `json:"merges"`
+	// LeaderMoves includes the successful Handovers, which a slow leader starts itself.
+	LeaderMoves float64 `json:"leader_moves"`
+	Handovers   float64 `json:"handovers"`
+	// VoterMoves counts installed snapshots, so it includes those of a voter that has fallen behind.
+	VoterMoves float64 `json:"voter_moves"`
+	// Elections includes those after a leader move or a split.
+	Elections float64 `json:"elections"`
+}
+
+func computeChangeRates(nodes []sourceRates) ChangeRates {
+	const voterCount = 9
+	return ChangeRates{
+		Splits:      sumRates(nodes, splitsMetric) / voterCount,
+		Merges:      sumRates(nodes, mergesMetric) / voterCount,
+		LeaderMoves: sumRates(nodes, "tyto_journal_leader_transfers_total"),
+		Handovers:   sumRates(nodes, "tyto_journal_leader_handovers_total"),
+		VoterMoves:  sumRates(nodes, snapshotsMetric),
+		Elections:   sumRates(nodes, electionsMetric),
+	}
+}
+
+func (r ChangeRates) format() string {
+	return fmt.Sprintf("per second: %.2f splits, %.2f merges, %.2f leader moves (%.2f handovers), %.2f voter moves, %.2f elections",
+		r.Splits, r.Merges, r.LeaderMoves, r.Handovers, r.VoterMoves, r.Elections)
 }
 
 // BusiestSource is the node or host with the highest rate of a counter.
@@ -108,7 +143,8 @@ func computeCounts(nodes, hosts []sourceRates) *Counts {
 	c := &Counts{
 		NodeCount: len(nodes), HostCount: len(hosts), CounterRates: map[string]float64{},
 		HasShardChanges:             sumRates(nodes, shardChangeMetrics...) > 0,
-		HasElections:                sumRates(nodes, "tyto_journal_elections_won_total") > 0,
+		HasElections:                sumRates(nodes, electionsMetric) > 0,
+		ChangeRates:                 computeChangeRates(nodes),
 		SocketWritesPerRequest:      divide(sumRates(nodes, socketWritesMetric), requestRate),
 		PacketsPerRequest:           divide(sumRates(hosts, packetMetrics...), requestRate),
 		CPUMicroseconds:             divide(sumRates(nodes, cpuMetric)*1e6, requestRate),
@@ -180,6 +216,7 @@ func (c *Counts) writeText(output io.Writer) {
 		methods = append(methods, figure{name, c.CallsPerRequestByMethod[name]})
 	}
 	fmt.Fprintf(output, "  metrics of %d nodes: %d shards, shard changes: %t, elections: %t\n", c.NodeCount, c.ShardCount, c.HasShardChanges, c.HasElections)
+	fmt.Fprintf(output, "    %s\n", c.ChangeRates.format())
 	writeLine("per GET", []figure{{"calls", c.CallsPerGet}, {"between nodes", c.RemoteCallsPerGet}})
 	writeLine("per request", []figure{
 		{"calls between nodes", c.CallsPerRequest}, {"socket writes", c.SocketWritesPerRequest}, {"packets", c.PacketsPerRequest}, {"µs CPU", c.CPUMicroseconds},

@@ -58,6 +58,8 @@ type crossCheckRequest struct {
 type crossCheckResponse struct {
 	Time          instant
 	Announcements []keyReference
+	// PartitionStarts is that of the owner's data files, and covers Announcements.
+	PartitionStarts []int
 }
 
 // clockReference states that the owner's clock had reached owner when this client's read local.
@@ -146,6 +148,7 @@ func (g *clientGroup) exchangeObservations() error {
 	if previous := g.reference.Load(); previous == nil || previous.convert(now) < response.Time {
 		g.reference.Store(&clockReference{owner: response.Time, local: now})
 	}
+	g.remoteSpaces[dataSpace].partitions.starts.Store(&response.PartitionStarts)
 	for _, announced := range response.Announcements {
 		endpoint := g.run.endpoints[rand.IntN(len(g.run.endpoints))]
 		offer(endpoint.followUps, key{g.remoteSpaces[announced.Space], announced.Index})
@@ -177,6 +180,7 @@ func (g *clientGroup) serveCrossCheck(_ context.Context, request crossCheckReque
 		response.Announcements = drainChannel(g.announcements, []keyReference{first})
 	case <-time.After(announcementTimeout):
 	}
+	response.PartitionStarts = r.data.spaces[dataSpace].partitions.getStarts()
 	response.Time = r.getTime()
 	return response, nil
 }

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	groupProtocolVersion = 2
+	groupProtocolVersion = 3
 	// joinTimeout bounds the wait for another client to listen.
 	joinTimeout      = 2 * time.Minute
 	maxMessageSize   = 256 * mebibyte
@@ -69,7 +69,7 @@ func joinClientGroup(ctx context.Context, r *Runner, proposedRunID string) (*cli
 	}
 	mac := hmac.New(sha256.New, []byte(c.SecretKey))
 	fmt.Fprintln(mac, groupProtocolVersion, c.Clients, c.Endpoints, c.Bucket, c.Workload, c.Sizes, c.Mix, c.Multipart, c.Objects, c.Connections)
-	fmt.Fprintln(mac, c.MetricsURLs, c.HostMetricsURLs, c.Limits, c.TrialDuration, c.SettleTimeout, c.SearchPrecision)
+	fmt.Fprintln(mac, c.MetricsURLs, c.HostMetricsURLs, c.Limits, c.TrialDuration, c.SettleTimeout, c.SearchPrecision, c.PartitionInterval)
 	g := &clientGroup{
 		run: r, token: fmt.Sprintf("%x", mac.Sum(nil)), client: &http.Client{Transport: &http.Transport{}},
 		rounds: map[int]*gatherRound{}, broken: make(chan struct{}),

@@ -3,6 +3,7 @@ package workload
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"sync/atomic"
 )
 
@@ -12,6 +13,7 @@ const (
 
 	directoryDigits = 9
 	indexDigits     = 9
+	partitionDigits = 9
 	// tableCount is the number of top-level prefixes over which a lake's traffic is spread.
 	tableCount = 16
 )
@@ -27,7 +29,8 @@ const (
 )
 
 // keySpace is a growing sequence of keys named RUN/TABLE/LABEL-CLIENT-DIRECTORY/INDEX. Inside one
-// directory, or with one table, the order of the names is the order of the indexes.
+// directory, or with one table, the order of the names is the order of the indexes. The keys of a
+// partition are named RUN/TABLE/partition-NUMBER/LABEL-CLIENT-DIRECTORY/INDEX.
 type keySpace struct {
 	id keySpaceID
 	// prefixes holds the name up to DIRECTORY, per table.
@@ -35,6 +38,8 @@ type keySpace struct {
 	keysPerDirectory int
 	// isRemote marks the keys of another client, which checks the observations of them.
 	isRemote bool
+
+	partitions partitionTable
 
 	count  atomic.Int64
 	chunks [maxKeyCount / keysPerChunk]atomic.Pointer[[keysPerChunk]keyChecker]
@@ -69,7 +74,14 @@ func (s *keySpace) getDirectoryCount() int {
 
 // appendDirectory appends the name of a directory without its final slash.
 func (s *keySpace) appendDirectory(buffer []byte, directory int) []byte {
-	return appendPadded(append(buffer, s.prefixes[directory%len(s.prefixes)]...), directory, directoryDigits)
+	prefix := s.prefixes[directory%len(s.prefixes)]
+	if partition := s.partitions.findPartition(directory * s.keysPerDirectory); partition > 0 {
+		labelOffset := strings.LastIndexByte(prefix, '/')
+		buffer = append(append(buffer, prefix[:labelOffset]...), "/partition-"...)
+		buffer = appendPadded(buffer, partition, partitionDigits)
+		prefix = prefix[labelOffset:]
+	}
+	return appendPadded(append(buffer, prefix...), directory, directoryDigits)
 }
 
 func appendPadded(buffer []byte, number, width int) []byte {

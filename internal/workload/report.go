@@ -236,7 +236,13 @@ func (s *StepReport) formatSummary() string {
 		formatTargetRate(s.TargetRate), s.Seconds, s.RequestsPerSecond,
 		s.Latencies["GET"].P99, s.Latencies["PUT"].P99, s.Latencies["LIST"].P99, s.Errors, s.WithinLimits)
 	if s.Counts != nil {
-		summary += fmt.Sprintf(", %d shards, settled: %t", s.Counts.ShardCount, s.isSettled())
+		summary += fmt.Sprintf(", %d shards, settled: %t; %s", s.Counts.ShardCount, s.isSettled(), s.Counts.ChangeRates.format())
+	}
+	if s.Unsent > 0 {
+		summary += fmt.Sprintf("; unsent: %d", s.Unsent)
+	}
+	for _, failure := range slices.Sorted(maps.Keys(s.ErrorCounts)) {
+		summary += fmt.Sprintf("; %s: %d", failure, s.ErrorCounts[failure])
 	}
 	return summary
 }

@@ -51,16 +51,17 @@ func TestCorrectServerPassesEveryWorkload(t *testing.T) {
 		requestCount int64
 		configure    func(*Config)
 	}{
-		"mixed":           {"mixed", 2000, func(*Config) {}},
-		"mixed full":      {"mixed", 300, func(c *Config) { c.Sizes, c.Payload = fullSizes, PayloadSHA256 }},
-		"mixed multipart": {"mixed", 1000, func(c *Config) { c.Multipart, c.Payload, c.Mix = true, PayloadTrailer, "4:4:1" }},
-		"steady":          {"steady", 2000, func(c *Config) { c.Mix = "4:4:1" }},
-		"hot-key":         {"hot-key", 2000, func(*Config) {}},
-		"ingest":          {"ingest", 200, func(*Config) {}},
-		"large":           {"large", 10, func(c *Config) { c.Sizes, c.Objects, c.Connections = "16MiB", 2, 2 }},
-		"scan":            {"scan", 60, func(c *Config) { c.Sizes, c.Objects, c.Connections, c.Mix = "17MiB", 1, 2, "60:1:0" }},
-		"point":           {"point", 100, func(c *Config) { c.Sizes, c.Objects = "1MiB", 2 }},
-		"list":            {"list", 300, func(c *Config) { c.Objects, c.Mix = 400, "0:1:1" }},
+		"mixed":            {"mixed", 2000, func(*Config) {}},
+		"mixed full":       {"mixed", 300, func(c *Config) { c.Sizes, c.Payload = fullSizes, PayloadSHA256 }},
+		"mixed multipart":  {"mixed", 1000, func(c *Config) { c.Multipart, c.Payload, c.Mix = true, PayloadTrailer, "4:4:1" }},
+		"mixed partitions": {"mixed", 4000, func(c *Config) { c.PartitionInterval, c.Mix = 50*time.Millisecond, "4:4:1" }},
+		"steady":           {"steady", 2000, func(c *Config) { c.Mix = "4:4:1" }},
+		"hot-key":          {"hot-key", 2000, func(*Config) {}},
+		"ingest":           {"ingest", 200, func(*Config) {}},
+		"large":            {"large", 10, func(c *Config) { c.Sizes, c.Objects, c.Connections = "16MiB", 2, 2 }},
+		"scan":             {"scan", 60, func(c *Config) { c.Sizes, c.Objects, c.Connections, c.Mix = "17MiB", 1, 2, "60:1:0" }},
+		"point":            {"point", 100, func(c *Config) { c.Sizes, c.Objects = "1MiB", 2 }},
+		"list":             {"list", 300, func(c *Config) { c.Objects, c.Mix = 400, "0:1:1" }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, config := startFakeServer(t, testCase.workload)
@@ -202,7 +203,7 @@ func TestClientsMergeResultsAndCheckEachOther(t *testing.T) {
 			config.OnResult = func(Result) { requestCount.Add(1) }
 			switch workload {
 			case "mixed":
-				config.Mix = "4:4:1"
+				config.Mix, config.PartitionInterval = "4:4:1", 200*time.Millisecond
 			case "scan":
 				config.Mix, config.Sizes = "2:1:0", "21KB" // The footer starts inside a block of the content.
 			}
@@ -257,6 +258,7 @@ func TestInvalidOptionsAreRefused(t *testing.T) {
 		"no S3 endpoint":     func(c *Config) { c.Endpoints = nil },
 		"positive durations": func(c *Config) { c.Limits.Get = time.Second },
 		"metrics URLs":       func(c *Config) { c.SettleTimeout = time.Second },
+		"partition interval": func(c *Config) { c.Workload, c.PartitionInterval = "ingest", time.Second },
 		"search precision":   func(c *Config) { c.SearchPrecision = 10 },
 	} {
 		_, config := startFakeServer(t, "mixed")

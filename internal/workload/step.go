@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// maxBacklog bounds the queue of scheduled requests. The schedule does not shift when it is full.
-	maxBacklog = 1 << 16
 	// drainTimeout is how long after the end of a step a queued request may still be sent.
 	drainTimeout = time.Second
 	// maxConcurrentDials stays below the accept queue of a server.
@@ -34,6 +32,7 @@ func (r *Runner) RunStep(ctx context.Context, step Step) (*StepReport, error) {
 		if !slices.Contains(r.config.UnmeasuredEndpoints, r.config.Endpoints[w.endpoint.index]) {
 			w.statistics = r.shards[index%len(r.shards)]
 		}
+		w.closeIfExpired()
 		dials.Go(w.connect)
 	}
 	if err := dials.Wait(); err != nil {
@@ -94,30 +93,27 @@ func (l *load) startStream(workers []*worker, rate float64, operation func(*work
 	if len(workers) == 0 {
 		return
 	}
-	var schedule chan instant
+	var pool *workerPool
 	if rate > 0 {
-		schedule = make(chan instant, maxBacklog)
+		pool = newWorkerPool(len(l.run.endpoints), len(workers))
+		l.goroutines.Go(func() { l.produceSchedule(pool, rate) })
 	}
-	var senders sync.WaitGroup
 	for _, w := range workers {
-		senders.Go(func() { l.runWorker(w, schedule, operation) })
+		l.goroutines.Go(func() { l.runWorker(w, pool, operation) })
 	}
-	l.goroutines.Go(func() {
-		if schedule != nil {
-			l.produceSchedule(schedule, rate)
-		}
-		senders.Wait()
-		l.unsent.Add(int64(len(schedule)))
-	})
 }
 
-// produceSchedule sends the times of Poisson arrivals as they become due.
-func (l *load) produceSchedule(schedule chan<- instant, rate float64) {
-	defer close(schedule)
+// produceSchedule gives the times of Poisson arrivals to idle workers as they become due. The schedule
+// does not shift while no worker is idle.
+func (l *load) produceSchedule(pool *workerPool, rate float64) {
+	defer pool.close()
+	drainContext, cancel := context.WithCancel(context.WithoutCancel(l.ctx))
+	defer cancel()
+	context.AfterFunc(l.ctx, func() { time.AfterFunc(drainTimeout, cancel) })
 	meanInterval := float64(time.Second) / rate
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for next := float64(l.run.getTime()); ; next += rand.ExpFloat64() * meanInterval {
+	for next := float64(l.run.getTime()); int64(next) < l.end.Load(); next += rand.ExpFloat64() * meanInterval {
 		if wait := instant(next) - l.run.getTime(); wait > 0 {
 			timer.Reset(wait)
 			select {
@@ -126,37 +122,28 @@ func (l *load) produceSchedule(schedule chan<- instant, rate float64) {
 				return
 			}
 		}
-		select {
-		case schedule <- instant(next):
-			continue
-		default:
-		}
-		select {
-		case schedule <- instant(next):
-		case <-l.ctx.Done():
-			l.unsent.Add(int64((float64(l.run.getTime()) - next) / meanInterval))
+		if !pool.dispatchRequest(drainContext, instant(next)) {
+			l.unsent.Add(1 + int64(max(0, float64(l.end.Load())-next)/meanInterval))
 			return
 		}
 	}
 }
 
 // runWorker takes a request only while it is connected, as behind a load balancer: the share of a
-// node that is down goes to the others.
-func (l *load) runWorker(w *worker, schedule <-chan instant, operation func(*worker)) {
+// node that is down goes to the others. pool is nil in a closed loop.
+func (l *load) runWorker(w *worker, pool *workerPool, operation func(*worker)) {
+	requests := make(chan instant, 1)
 	for l.waitForConnection(w) {
-		if schedule == nil {
+		if pool == nil {
 			if w.scheduled = l.run.getTime(); w.scheduled >= instant(l.end.Load()) {
 				return
 			}
 		} else {
 			var isOpen bool
-			if w.scheduled, isOpen = <-schedule; !isOpen {
+			if w.scheduled, isOpen = pool.waitForRequest(w.endpoint.index, requests); !isOpen {
 				return
 			}
-			if l.run.getTime() > instant(l.end.Load())+drainTimeout {
-				l.unsent.Add(1)
-				return
-			}
+			w.closeIfExpired()
 		}
 		operation(w)
 	}

@@ -19,7 +19,9 @@ const (
 	manifestGetShare = 1.0 / 9
 	// rangeShare of the reads of data files, which are 89% of all reads, make a third of all reads.
 	rangeShare = 1.0 / 3 / 0.89
-	footerSize = 4 * kibibyte
+	// partitionReadShare of the reads and listings of popular files go to the newest partition, if there is one.
+	partitionReadShare = 0.5
+	footerSize         = 4 * kibibyte
 	// maxRangeSize is also the range size of the large workload.
 	maxRangeSize = 8 * mebibyte
 
@@ -124,7 +126,14 @@ func (d *dataSet) getSlotKey(slot int) key {
 	return key{d.spaces[dataSpace], int(d.slots[slot].Load())}
 }
 
-func (d *dataSet) drawPopularFile() key { return d.getSlotKey(d.slotPopularity.drawIndex()) }
+func (d *dataSet) drawPopularFile() key {
+	if rand.Float64() < partitionReadShare {
+		if k, found := d.spaces[dataSpace].drawPartitionKey(); found {
+			return k
+		}
+	}
+	return d.getSlotKey(d.slotPopularity.drawIndex())
+}
 
 func (d *dataSet) drawUniformFile() key { return d.getSlotKey(rand.IntN(len(d.slots))) }
 
@@ -212,7 +221,8 @@ func (w *worker) putLakeObject() {
 	case w.run.definition.hasChurn:
 		k, isAcknowledged = w.replaceFile()
 	default:
-		k, c.ifAbsent = data.spaces[dataSpace].allocateKey(), rand.Float64() < createPutShare
+		k = data.spaces[dataSpace].allocatePartitionKey(w.scheduled, w.run.config.PartitionInterval)
+		c.ifAbsent = rand.Float64() < createPutShare
 		isAcknowledged = w.putFile(k, c)
 	}
 	if isAcknowledged {

@@ -4,6 +4,7 @@ import math
 from typing import Any, NamedTuple
 
 MIN_CALLS_PER_REQUEST = 0.005
+CHANGE_NAMES = ("splits", "leader_moves", "voter_moves", "elections")
 
 
 class Result(NamedTuple):
@@ -57,6 +58,7 @@ def format_row(result: Result, step: dict[str, Any]) -> dict[str, object]:
         ),
         "shards": format_counts(0, "shards")
         + ("*" if counts.get("has_shard_changes") or counts.get("has_elections") else ""),
+        "changes/s:S/L/V/E": format_numbers(1, *map(counts.get("changes_per_second", {}).get, CHANGE_NAMES)),
         "sources": format_counts(0, "nodes", "hosts"),
         "errors": step["errors"],
         "wrong": f"{result.report['wrong_answers']}{' FAILED' if result.has_failed else ''}",
@@ -64,13 +66,19 @@ def format_row(result: Result, step: dict[str, Any]) -> dict[str, object]:
 
 
 def format_table(results: list[Result]) -> str:
-    rows_by_key, method_lines = {}, {}
+    rows_by_key, method_lines, error_lines = {}, {}, []
     for result in results:
         for step_index, step in enumerate(
             step for step in result.report["steps"] or [] if step["role"] != "trial"
         ):
             key = (result.load_number, step_index, result.build_name)
             row = rows_by_key[(*key, result.run_number)] = format_row(result, step)
+            if step["errors"]:
+                errors = ", ".join(f"{code}: {count}" for code, count in sorted(step["error_counts"].items()))
+                error_lines.append(
+                    f"errors of {row['load']} {row['step']} "
+                    f"{result.build_name} run {result.run_number}: {errors}"
+                )
             methods = sorted(
                 step.get("counts", {}).get("calls_per_request_by_method", {}).items(),
                 key=lambda item: -item[1],
@@ -94,7 +102,7 @@ def format_table(results: list[Result]) -> str:
         "  ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)).rstrip()
         for row in cells
     ]
-    return "\n".join(lines + [method_lines[key] for key in sorted(method_lines)]) + "\n"
+    return "\n".join(lines + [method_lines[key] for key in sorted(method_lines)] + error_lines) + "\n"
 
 
 def format_phases(generators: list[dict[str, int]]) -> str:

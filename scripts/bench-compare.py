@@ -70,6 +70,13 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
         help="kill zone c this long after the last load starts its first warm-up, and record the repair",
     )
     add(
+        "--fail-disks-after",
+        type=float,
+        default=16,
+        metavar="SECONDS",
+        help="fail one data disk in each other zone this long after zone c is killed (default: 16)",
+    )
+    add(
         "--start-timeout",
         type=int,
         default=90,

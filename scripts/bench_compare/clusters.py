@@ -116,6 +116,11 @@ class Cluster(abc.ABC):
             for index in range(count_per_host)
         ]
 
+    def list_disk_failure_indexes(self) -> list[int]:
+        """Returns the last server of each zone but KILLED_ZONE. The servers take the zones in turn."""
+        indexes = range(self.options.nodes)[-len(ZONES) :]
+        return [index for index in indexes if ZONES[index % len(ZONES)] != KILLED_ZONE]
+
     def wait_until_healthy(self, token: str) -> None:
         def check_status() -> None:
             status = json.loads(call_admin(self.admin_addresses[0], token, "/v1/status"))
@@ -229,8 +234,15 @@ class HostCluster(Cluster):
             "server",
             f"--name={zone}{index // len(ZONES) + 1}",
             f"--zone={zone}",
-            f"--disk={directory}",
         ]
+        if options.kill_zone_after is not None and index in self.list_disk_failure_indexes():
+            # The journal must outlast the data disk: a zone and two more voters are a shard's majority.
+            for flag in ("disk", "journal-disk"):
+                (directory / flag).mkdir()
+                command.append(f"--{flag}={directory / flag}")
+            command.append("--fault-injection")
+        else:
+            command.append(f"--disk={directory}")
         command += [f"--join={','.join(rpc_addresses[:SEED_COUNT])}", f"--advertise={rpc_addresses[index]}"]
         for flag, offset in {
             "listen": RPC_OFFSET,

@@ -14,7 +14,7 @@ from typing import TextIO
 from .clusters import Cluster, Credentials, call_admin
 from .step_observer import observe_step
 from .supervisor import BenchError, read_last_line, run_process
-from .zone_loss import record_repair
+from .zone_loss import ZoneLossRecorder
 
 
 def build_command(cluster: Cluster, load: list[str], client_index: int) -> list[str]:
@@ -41,7 +41,7 @@ class ProgressFollower:
     def __init__(self, cluster: Cluster, token: str, load_name: str, log: TextIO) -> None:
         self.cluster, self.token, self.load_name, self.log = cluster, token, load_name, log
         self.partial_line = ""
-        self.first_warmup_time = math.inf
+        self.first_warmup_time = self.first_measurement_time = math.inf
         self.step_threads: list[threading.Thread] = []
 
     def read_new_lines(self) -> None:
@@ -51,6 +51,8 @@ class ProgressFollower:
                 print("   ", line.partition(" ")[2], file=sys.stderr)
             elif line.startswith("warm-up"):
                 self.first_warmup_time = min(self.first_warmup_time, time.monotonic())
+            elif line.startswith("   1s "):
+                self.first_measurement_time = min(self.first_measurement_time, time.monotonic() - 1)
             elif line.startswith(("fixed step: ", "search step: ")):
                 self.step_threads.append(
                     threading.Thread(target=self.record_step, args=[len(self.step_threads) + 1], daemon=True)
@@ -138,18 +140,18 @@ def run_generators(
                     )
             return None not in exit_codes and not any(thread.is_alive() for thread in follower.step_threads)
 
+        recorder = None
         if kill_seconds is not None:
             if cluster.is_reporter:
                 cluster.supervisor.wait_until(
                     lambda: have_finished() or time.monotonic() >= follower.first_warmup_time + kill_seconds
                 )
-                path = cluster.options.output_directory / f"{load_name}-repair.txt"
-                is_finished = threading.Event()
-                stack.callback(is_finished.set)
-                arguments = [cluster, credentials.token, path, is_finished]
-                threading.Thread(target=record_repair, args=arguments, daemon=True).start()
+                recorder = ZoneLossRecorder(cluster, credentials.token, load_name)
+                stack.callback(recorder.stop_recording)
             cluster.kill_zone(load_name)
         cluster.supervisor.wait_until(have_finished)
+    if recorder:
+        recorder.write_summary(first_report_path.read_text(), follower.first_measurement_time)
     failures = {
         log_path.name: read_last_line(log_path)
         for process, _, log_path in generators

@@ -25,6 +25,8 @@ const (
 	lingerTimeout = 2 * time.Second
 	// recheckDelay is the least time after a response at which an idle connection reads once more.
 	recheckDelay = time.Second
+	// A response that takes slowResponseTime may have missed the delayed-ACK timer of 40 ms, which starts before the request is read.
+	slowResponseTime = 10 * time.Millisecond
 )
 
 var inputPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, inputBufferSize) }}
@@ -151,7 +153,7 @@ func (c *connection) parseBufferedRequest() bool {
 }
 
 func (c *connection) serveRequest() {
-	e := c.parsed
+	e, started := c.parsed, time.Now()
 	if c.parsed = nil; e == nil {
 		e = acquireExchange(c)
 		e.Err = e.readHead()
@@ -164,6 +166,10 @@ func (c *connection) serveRequest() {
 	c.isFinished = c.isFinished || e.Err != nil || !e.hasResponded || e.hasOpenChunks
 	e.release()
 	c.releaseInput()
+	// Without this, the kernel would acknowledge the next request in a packet of its own, however fast its response.
+	if c.raw != nil && c.socket.recentTime.Sub(started) >= slowResponseTime {
+		_ = c.raw.Control(socketio.DelayAcknowledgments) // It fails only for a closed connection.
+	}
 }
 
 // enterIdle reports whether the connection may wait for another request.

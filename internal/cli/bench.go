@@ -81,7 +81,8 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&config.Probes, "probes", 8, "keys whose availability gaps are measured")
 	flags.DurationVar(&config.Timeout, "timeout", workload.DefaultTimeout, "timeout of one request")
 	flags.StringSliceVar(&rates, "rate", []string{"max"}, "one step per value: max (closed loop), requests per second (open loop), a percentage of max,\n"+
-		"or search:RATE (the highest rate within --limits, starting from RATE)")
+		"or search:RATE (the highest rate within --limits, starting from RATE).\n"+
+		"A suffix such as @10s+20s gives one step its own warm-up and duration")
 	flags.DurationSliceVar(&limits, "limits", []time.Duration{workload.DefaultLimits.Get, workload.DefaultLimits.Put, workload.DefaultLimits.List},
 		"p99 latency limits of GET and HEAD, of PUT and DELETE, and of LIST")
 	flags.Float64Var(&config.SearchPrecision, "precision", workload.DefaultSearchPrecision, "relative precision of a search")

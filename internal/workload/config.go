@@ -131,15 +131,21 @@ type Step struct {
 
 func (s Step) getOfferedRate() float64 { return cmp.Or(s.Rate, math.Inf(1)) }
 
-// ParseSteps converts rates such as "max", "50000", "70%" and "search:50000" to steps.
+// ParseSteps converts rates such as "max", "50000", "70%" and "search:50000" to steps. A suffix such as "@10s+20s"
+// replaces warmup and duration for its step.
 func ParseSteps(rates []string, warmup, duration time.Duration) ([]Step, error) {
 	if warmup < 0 || duration <= 0 {
 		return nil, fmt.Errorf("warmup %v, duration %v: expected a positive duration and no negative warmup", warmup, duration)
 	}
-	steps := make([]Step, len(rates))
+	steps, hasClosedLoop := make([]Step, len(rates)), false
 	for index, rate := range rates {
 		steps[index] = Step{Warmup: warmup, Duration: duration}
+		rate, times, hasTimes := strings.Cut(rate, "@")
+		if hasTimes && !steps[index].parseTimes(times) {
+			return nil, fmt.Errorf("rate %q: expected a warm-up and a positive duration after \"@\", such as 10s+20s", rates[index])
+		}
 		if rate == "max" {
+			hasClosedLoop = true
 			continue
 		}
 		number, isSearch := strings.CutPrefix(rate, "search:")
@@ -153,13 +159,21 @@ func ParseSteps(rates []string, warmup, duration time.Duration) ([]Step, error) 
 			return nil, fmt.Errorf("rate %q: expected \"max\", or requests per second or a percentage after an optional \"search:\"", rate)
 		case !isPercentage:
 			steps[index].Rate = value
-		case !slices.Contains(rates[:index], "max"):
+		case !hasClosedLoop:
 			return nil, fmt.Errorf("rate %q: a percentage must follow \"max\"", rate)
 		default:
 			steps[index].PeakFraction = value / 100
 		}
 	}
 	return steps, nil
+}
+
+func (s *Step) parseTimes(text string) (isValid bool) {
+	warmupText, durationText, _ := strings.Cut(text, "+")
+	warmup, warmupErr := time.ParseDuration(warmupText)
+	duration, durationErr := time.ParseDuration(durationText)
+	s.Warmup, s.Duration = warmup, duration
+	return warmupErr == nil && durationErr == nil && warmup >= 0 && duration > 0
 }
 
 // ListWorkloads returns the valid values of Config.Workload.

@@ -60,6 +60,9 @@ type StepReport struct {
 	ClientCores           float64                  `json:"client_cores"`
 	Latencies             map[string]LatencyReport `json:"latencies"`
 	ErrorCounts           map[string]int64         `json:"error_counts"`
+	// AnswerTimes and SlowDownTimes count from the sending, so they leave out the wait for a free connection.
+	AnswerTimes   LatencyReport `json:"answer_times"`
+	SlowDownTimes LatencyReport `json:"slow_down_times"`
 	// LongestGapMilliseconds is the maximum over Gaps.
 	LongestGapMilliseconds float64          `json:"longest_gap_ms"`
 	Gaps                   []KeyGap         `json:"gaps,omitempty"`
@@ -77,6 +80,12 @@ type LatencyReport struct {
 	P99   float64 `json:"p99_ms"`
 	P999  float64 `json:"p999_ms"`
 	Max   float64 `json:"max_ms"`
+}
+
+func newLatencyReport(h histogram) LatencyReport {
+	return LatencyReport{
+		h.counts.TotalCount(), h.getPercentile(50), h.getPercentile(90), h.getPercentile(99), h.getPercentile(99.9), h.getPercentile(100),
+	}
 }
 
 // EndpointReport holds what the clients of one endpoint saw.
@@ -98,6 +107,7 @@ type Sample struct {
 	RequestsPerSecond  float64 `json:"requests_per_second"`
 	MegabytesPerSecond float64 `json:"mb_per_second"`
 	Errors             int64   `json:"errors"`
+	SlowDownCount      int64   `json:"slow_down_count"`
 	GetP99             float64 `json:"get_p99_ms"`
 	PutP99             float64 `json:"put_p99_ms"`
 	ListP99            float64 `json:"list_p99_ms"`
@@ -109,6 +119,7 @@ func newSample(t *tally, duration time.Duration) Sample {
 		RequestsPerSecond:  divide(float64(answered), duration.Seconds()),
 		MegabytesPerSecond: divide(float64(t.BytesRead+t.BytesWritten)/1e6, duration.Seconds()),
 		Errors:             failed,
+		SlowDownCount:      t.Errors[slowDownFailure],
 		GetP99:             t.Latencies[classGet].getPercentile(99),
 		PutP99:             t.Latencies[classPut].getPercentile(99),
 		ListP99:            t.Latencies[classList].getPercentile(99),
@@ -119,12 +130,13 @@ func (s *Sample) add(other Sample) {
 	s.RequestsPerSecond += other.RequestsPerSecond
 	s.MegabytesPerSecond += other.MegabytesPerSecond
 	s.Errors += other.Errors
+	s.SlowDownCount += other.SlowDownCount
 	s.GetP99, s.PutP99, s.ListP99 = max(s.GetP99, other.GetP99), max(s.PutP99, other.PutP99), max(s.ListP99, other.ListP99)
 }
 
 func (s *Sample) format() string {
-	return fmt.Sprintf("%8.0f req/s %7.1f MB/s  p99 ms: GET %6.1f PUT %6.1f LIST %6.1f  errors %d",
-		s.RequestsPerSecond, s.MegabytesPerSecond, s.GetP99, s.PutP99, s.ListP99, s.Errors)
+	return fmt.Sprintf("%8.0f req/s %7.1f MB/s  p99 ms: GET %6.1f PUT %6.1f LIST %6.1f  errors %d (SlowDown %d)",
+		s.RequestsPerSecond, s.MegabytesPerSecond, s.GetP99, s.PutP99, s.ListP99, s.Errors, s.SlowDownCount)
 }
 
 func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
@@ -161,6 +173,7 @@ func buildStepReport(step Step, config *Config, measurements []*stepMeasurement)
 	}
 	report.Requests, report.Errors = total.countRequests()
 	report.ErrorCounts, report.Endpoints = total.Errors, total.Endpoints
+	report.AnswerTimes, report.SlowDownTimes = newLatencyReport(total.AnswerTimes), newLatencyReport(total.SlowDownTimes)
 	report.ServerCPUMicroseconds = divide(report.ServerCores*1e6, report.RequestsPerSecond)
 	report.ClientCPUMicroseconds = divide(report.ClientCores*1e6, report.RequestsPerSecond)
 	report.Counts = computeCounts(nodes, hosts)
@@ -175,9 +188,7 @@ func buildStepReport(step Step, config *Config, measurements []*stepMeasurement)
 		if h.counts.TotalCount() == 0 {
 			continue
 		}
-		report.Latencies[classNames[class]] = LatencyReport{
-			h.counts.TotalCount(), h.getPercentile(50), h.getPercentile(90), h.getPercentile(99), h.getPercentile(99.9), h.getPercentile(100),
-		}
+		report.Latencies[classNames[class]] = newLatencyReport(h)
 		if h.getPercentile(99) > toMilliseconds(config.Limits.getLimit(requestClass(class))) {
 			report.WithinLimits = false
 		}
@@ -280,6 +291,10 @@ func (s *StepReport) writeText(output io.Writer) {
 	fmt.Fprintf(output, "  errors: %d, unsent: %d, within the latency limits: %t\n", s.Errors, s.Unsent, s.WithinLimits)
 	for _, failure := range slices.Sorted(maps.Keys(s.ErrorCounts)) {
 		fmt.Fprintf(output, "    %s: %d\n", failure, s.ErrorCounts[failure])
+	}
+	if s.SlowDownTimes.Count > 0 || s.Unsent > 0 {
+		fmt.Fprintf(output, "  p50, p99, max ms from the sending: answers %.1f, %.1f, %.1f; SlowDown %.1f, %.1f, %.1f\n",
+			s.AnswerTimes.P50, s.AnswerTimes.P99, s.AnswerTimes.Max, s.SlowDownTimes.P50, s.SlowDownTimes.P99, s.SlowDownTimes.Max)
 	}
 	for _, endpoint := range s.Endpoints {
 		if endpoint.Errors > 0 {

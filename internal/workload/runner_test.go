@@ -266,8 +266,30 @@ func TestInvalidOptionsAreRefused(t *testing.T) {
 		_, err := NewRunner(t.Context(), config)
 		require.ErrorContains(t, err, expected)
 	}
-	for _, rates := range []string{"70%", "max,0", "fast", "NaN", "search:", "search:max"} {
+	for _, rates := range []string{"70%", "max,0", "fast", "NaN", "search:", "search:max", "max@1s", "5@1s+0s", "5@-1s+1s"} {
 		_, err := ParseSteps(strings.Split(rates, ","), 0, time.Second)
 		require.ErrorContains(t, err, "rate")
 	}
+}
+
+func TestStepHasItsOwnWarmupAndDuration(t *testing.T) {
+	actual, err := ParseSteps([]string{"max@0s+5s", "200%", "100@10s+1m"}, time.Second, time.Hour)
+	require.NoError(t, err)
+	require.Equal(t, []Step{
+		{Duration: 5 * time.Second},
+		{PeakFraction: 2, Warmup: time.Second, Duration: time.Hour},
+		{Rate: 100, Warmup: 10 * time.Second, Duration: time.Minute},
+	}, actual)
+}
+
+func TestResponseTimesLeaveOutTheBacklogAndOtherErrors(t *testing.T) {
+	shard := &statisticsShard{tally: newTally(1)}
+	for failure, milliseconds := range map[string]time.Duration{"": 1, slowDownFailure: 2, "timeout": 3} {
+		during := interval{Call: time.Minute, Return: time.Minute + milliseconds*time.Millisecond}
+		shard.record(0, &attempt{kind: history.Get, failure: failure, during: during}, 0, time.Minute)
+	}
+	actual := buildStepReport(Step{}, &Config{Endpoints: []string{"a"}}, []*stepMeasurement{{Tally: shard.tally}})
+	require.InEpsilon(t, 1, actual.AnswerTimes.Max, 0.01)
+	require.InEpsilon(t, 2, actual.SlowDownTimes.Max, 0.01)
+	require.EqualValues(t, 1, newSample(shard.tally, time.Second).SlowDownCount)
 }

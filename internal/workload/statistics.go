@@ -18,6 +18,9 @@ import (
 // largePayloadSize is the payload size above which the latency limits do not apply.
 const largePayloadSize = 256 * kibibyte
 
+// slowDownFailure is the label of a request that the server has refused as overload.
+const slowDownFailure = "503 SlowDown"
+
 // requestClass groups the requests that share a latency histogram.
 type requestClass int
 
@@ -51,6 +54,10 @@ type histogram struct{ counts *hdrhistogram.Histogram }
 const maxLatency = time.Hour
 
 func newHistogram() histogram { return histogram{hdrhistogram.New(1, maxLatency.Microseconds(), 2)} }
+
+func (h histogram) addSample(latency time.Duration) {
+	_ = h.counts.RecordValue(min(latency, maxLatency).Microseconds()) // The value is in range.
+}
 
 func (h histogram) getPercentile(percentile float64) float64 {
 	return float64(h.counts.ValueAtPercentile(percentile)) / 1000
@@ -87,10 +94,13 @@ type tally struct {
 	BytesRead, BytesWritten int64
 	Errors                  map[string]int64
 	Endpoints               []EndpointReport
+	// AnswerTimes and SlowDownTimes count from the sending of a request to the header of its response.
+	AnswerTimes, SlowDownTimes histogram
 }
 
 func newTally(endpointCount int) *tally {
 	t := &tally{Errors: map[string]int64{}, Endpoints: make([]EndpointReport, endpointCount)}
+	t.AnswerTimes, t.SlowDownTimes = newHistogram(), newHistogram()
 	for class := range t.Latencies {
 		t.Latencies[class] = newHistogram()
 	}
@@ -103,6 +113,8 @@ func (t *tally) merge(other *tally) {
 			t.Latencies[class].counts.Merge(latencies.counts)
 		}
 	}
+	t.AnswerTimes.counts.Merge(other.AnswerTimes.counts)
+	t.SlowDownTimes.counts.Merge(other.SlowDownTimes.counts)
 	t.BytesRead += other.BytesRead
 	t.BytesWritten += other.BytesWritten
 	for failure, count := range other.Errors {
@@ -133,13 +145,17 @@ func (s *statisticsShard) record(endpointIndex int, finished *attempt, payloadSi
 	class := classifyRequest(finished.kind, payloadSize)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	t := s.tally
+	t, responseTime := s.tally, finished.during.Return-finished.during.Call
+	if finished.failure == slowDownFailure {
+		t.SlowDownTimes.addSample(responseTime)
+	}
 	if finished.failure != "" {
 		t.Errors[finished.failure]++
 		t.Endpoints[endpointIndex].Errors++
 		return
 	}
-	_ = t.Latencies[class].counts.RecordValue(min(latency, maxLatency).Microseconds()) // The value is in range.
+	t.Latencies[class].addSample(latency)
+	t.AnswerTimes.addSample(responseTime)
 	t.Endpoints[endpointIndex].add(EndpointReport{Requests: 1, MaxMilliseconds: toMilliseconds(latency)})
 	if finished.kind == history.Put {
 		t.BytesWritten += payloadSize

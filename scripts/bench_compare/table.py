@@ -30,6 +30,7 @@ def format_row(result: Result, step: dict[str, Any]) -> dict[str, object]:
             1, *(step["latencies"].get(operation, {}).get(percentile) for operation in operations)
         )
 
+    slow_down_count = step["error_counts"].get("503 SlowDown", 0)
     offered_rate = f"{step['target_rate']:.0f}" if step["target_rate"] else "max"
     busiest = (
         counts.get(f"busiest_by_{name}", {}).get("ratio_to_mean")
@@ -60,7 +61,12 @@ def format_row(result: Result, step: dict[str, Any]) -> dict[str, object]:
         + ("*" if counts.get("has_shard_changes") or counts.get("has_elections") else ""),
         "changes/s:S/L/V/E": format_numbers(1, *map(counts.get("changes_per_second", {}).get, CHANGE_NAMES)),
         "sources": format_counts(0, "nodes", "hosts"),
-        "errors": step["errors"],
+        "p99:A/S": format_numbers(
+            0, *(step.get(name, {}).get("p99_ms") for name in ("answer_times", "slow_down_times"))
+        ),
+        "unsent": step["unsent"],
+        "SlowDown": slow_down_count,
+        "errors": step["errors"] - slow_down_count,
         "wrong": f"{result.report['wrong_answers']}{' FAILED' if result.has_failed else ''}",
     }
 

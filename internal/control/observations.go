@@ -26,8 +26,9 @@ type observedNode struct {
 	lastSeen  clock.Instant
 	upSince   clock.Instant
 	// isInherited is true if the node was up for the previous controller, and has not been down or restarted since.
-	isInherited bool
-	stolenShare medianFilter
+	isInherited         bool
+	stolenShare         stolenShareEstimate
+	filteredStolenShare medianFilter
 }
 
 // observations is the controller's volatile state for one term. It does no I/O.
@@ -44,6 +45,8 @@ type observations struct {
 
 	loads  loadEstimates
 	budget changeBudget
+	// stolenPercents is Liveness.StolenCpuPercents. It is replaced, never modified.
+	stolenPercents map[topology.NodeID]uint32
 	// sequences is planner.sequences.
 	sequences map[topology.ShardID]*ShardAction
 
@@ -147,7 +150,8 @@ func (o *observations) refreshLiveness(snapshot *topology.Snapshot, now clock.In
 		}
 	}
 	haveReportsChanged := o.ledShards.refresh(o.getHeartbeats(now), snapshot)
-	o.liveness.update(downMilliseconds, o.ledShards.leaders, haveReportsChanged)
+	liveness := &topology.Liveness{DownMilliseconds: downMilliseconds, Leaders: o.ledShards.leaders, StolenCpuPercents: o.stolenPercents}
+	o.liveness.update(liveness, haveReportsChanged)
 	o.leaderless.update(snapshot.Shards, o.ledShards.leaders, now)
 }
 
@@ -161,14 +165,15 @@ func (o *observations) planActions(snapshot *topology.Snapshot, now clock.Instan
 	o.loads.updateLoads(plan.shards, snapshot.Shards, plan.hotLoad)
 	o.budget.refill(countStoreNodes(snapshot), o.loads.isUnderLoad())
 	plan.unreportedLoads, plan.budget = o.loads.shards, o.budget
+	o.updateStolenShares(snapshot)
 	for id, node := range o.nodes {
 		heartbeat := o.getHeartbeat(id, now)
-		node.stolenShare.addSample(float64(heartbeat.GetStolenCpuShare()), minStolenShareChange)
+		node.filteredStolenShare.addSample(float64(heartbeat.GetStolenCpuShare()), minStolenShareChange)
 		o.nodes[id] = node
 		plan.conditions[id] = nodeCondition{
 			downtime:           o.getDowntime(id, now),
 			isStable:           o.isStable(id, now),
-			stolenCPUShare:     node.stolenShare.value,
+			stolenCPUShare:     node.filteredStolenShare.value,
 			declinesHotShards:  heartbeat.GetDeclinesHotShards(),
 			declinesColdShards: heartbeat.GetDeclinesColdShards(),
 			unreachableNodes:   heartbeat.GetUnreachableNodes(),

@@ -118,8 +118,8 @@ type livenessDelta struct {
 	leaders     map[topology.ShardID]topology.NodeID
 }
 
-func (l *livenessLog) update(downMilliseconds map[topology.NodeID]int64, leaders map[topology.ShardID]topology.NodeID, areLeadersNew bool) {
-	changes, previous := map[topology.ShardID]topology.NodeID{}, l.current.GetLeaders()
+func (l *livenessLog) update(next *topology.Liveness, areLeadersNew bool) {
+	changes, previous, leaders := map[topology.ShardID]topology.NodeID{}, l.current.GetLeaders(), next.Leaders
 	if areLeadersNew {
 		for shard, leader := range leaders {
 			if previous[shard] != leader {
@@ -132,13 +132,14 @@ func (l *livenessLog) update(downMilliseconds map[topology.NodeID]int64, leaders
 			}
 		}
 	}
-	if l.current != nil && len(changes) == 0 && maps.Equal(downMilliseconds, l.current.DownMilliseconds) {
+	if l.current != nil && len(changes) == 0 && maps.Equal(next.DownMilliseconds, l.current.DownMilliseconds) &&
+		maps.Equal(next.StolenCpuPercents, l.current.StolenCpuPercents) {
 		return
 	}
 	if l.current != nil {
 		l.deltas = append(l.deltas[max(0, len(l.deltas)+1-maxLivenessDeltaCount):], livenessDelta{l.version, changes})
 	}
-	l.current, l.version = &topology.Liveness{DownMilliseconds: downMilliseconds, Leaders: leaders}, rand.Uint64()
+	l.current, l.version = next, rand.Uint64()
 }
 
 // describeTo adds what the sender of request lacks to response.
@@ -152,7 +153,7 @@ func (l *livenessLog) describeTo(request *HeartbeatRequest, response *HeartbeatR
 		return
 	}
 	response.IsLivenessDelta = true
-	response.Liveness = &topology.Liveness{DownMilliseconds: l.current.DownMilliseconds, Leaders: map[topology.ShardID]topology.NodeID{}}
+	response.Liveness = replaceLeaders(l.current, map[topology.ShardID]topology.NodeID{})
 	for _, delta := range l.deltas[first:] {
 		maps.Copy(response.Liveness.Leaders, delta.leaders)
 	}
@@ -170,5 +171,10 @@ func applyLiveness(previous *topology.Liveness, response *HeartbeatResponse) *to
 		maps.Copy(leaders, changes)
 		maps.DeleteFunc(leaders, func(_ topology.ShardID, leader topology.NodeID) bool { return leader == 0 })
 	}
-	return &topology.Liveness{DownMilliseconds: response.Liveness.DownMilliseconds, Leaders: leaders}
+	return replaceLeaders(response.Liveness, leaders)
+}
+
+// replaceLeaders returns a shallow copy of liveness with other leaders.
+func replaceLeaders(liveness *topology.Liveness, leaders map[topology.ShardID]topology.NodeID) *topology.Liveness {
+	return &topology.Liveness{DownMilliseconds: liveness.DownMilliseconds, StolenCpuPercents: liveness.StolenCpuPercents, Leaders: leaders}
 }

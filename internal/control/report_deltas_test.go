@@ -36,7 +36,7 @@ func TestDeltasReproduceReportsAndLeadersAcrossLostMessages(t *testing.T) {
 			}
 			stored = request
 			hasChanged := cache.refresh(map[topology.NodeID]*HeartbeatRequest{1: stored}, snapshot)
-			log.update(nil, cache.leaders, hasChanged)
+			log.update(&topology.Liveness{Leaders: cache.leaders}, hasChanged)
 			require.Len(t, stored.Shards, len(terms))
 			for shard, term := range terms {
 				require.Equal(t, term, cache.shards[shard].Report.GetTerm())

@@ -1303,9 +1303,11 @@ type Liveness struct {
 	// Node ID to milliseconds since its last heartbeat, for the nodes that are considered down.
 	DownMilliseconds map[uint32]int64 `protobuf:"bytes,1,rep,name=down_milliseconds,json=downMilliseconds,proto3" json:"down_milliseconds,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Shard ID to the node ID of its leader.
-	Leaders       map[uint64]uint32 `protobuf:"bytes,2,rep,name=leaders,proto3" json:"leaders,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Leaders map[uint64]uint32 `protobuf:"bytes,2,rep,name=leaders,proto3" json:"leaders,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Node ID to the percentage of its demand for CPU that its hypervisor is expected to withhold. Low values are omitted.
+	StolenCpuPercents map[uint32]uint32 `protobuf:"bytes,3,rep,name=stolen_cpu_percents,json=stolenCpuPercents,proto3" json:"stolen_cpu_percents,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Liveness) Reset() {
@@ -1348,6 +1350,13 @@ func (x *Liveness) GetDownMilliseconds() map[uint32]int64 {
 func (x *Liveness) GetLeaders() map[uint64]uint32 {
 	if x != nil {
 		return x.Leaders
+	}
+	return nil
+}
+
+func (x *Liveness) GetStolenCpuPercents() map[uint32]uint32 {
+	if x != nil {
+		return x.StolenCpuPercents
 	}
 	return nil
 }
@@ -1467,15 +1476,19 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1a\n" +
 	"\bwritable\x18\x03 \x01(\bR\bwritable\x12\x1d\n" +
 	"\n" +
-	"allows_put\x18\x04 \x01(\bR\tallowsPut\"\xa7\x02\n" +
+	"allows_put\x18\x04 \x01(\bR\tallowsPut\"\xcd\x03\n" +
 	"\bLiveness\x12Z\n" +
 	"\x11down_milliseconds\x18\x01 \x03(\v2-.tyto.topology.Liveness.DownMillisecondsEntryR\x10downMilliseconds\x12>\n" +
-	"\aleaders\x18\x02 \x03(\v2$.tyto.topology.Liveness.LeadersEntryR\aleaders\x1aC\n" +
+	"\aleaders\x18\x02 \x03(\v2$.tyto.topology.Liveness.LeadersEntryR\aleaders\x12^\n" +
+	"\x13stolen_cpu_percents\x18\x03 \x03(\v2..tyto.topology.Liveness.StolenCpuPercentsEntryR\x11stolenCpuPercents\x1aC\n" +
 	"\x15DownMillisecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a:\n" +
 	"\fLeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aD\n" +
+	"\x16StolenCpuPercentsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01*N\n" +
 	"\tDiskState\x12\x15\n" +
 	"\x11DISK_STATE_ACTIVE\x10\x00\x12\x13\n" +
@@ -1495,7 +1508,7 @@ func file_internal_topology_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_topology_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_topology_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_topology_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_topology_topology_proto_goTypes = []any{
 	(DiskState)(0),             // 0: tyto.topology.DiskState
 	(*Map)(nil),                // 1: tyto.topology.Map
@@ -1515,6 +1528,7 @@ var file_internal_topology_topology_proto_goTypes = []any{
 	(*Liveness)(nil),           // 15: tyto.topology.Liveness
 	nil,                        // 16: tyto.topology.Liveness.DownMillisecondsEntry
 	nil,                        // 17: tyto.topology.Liveness.LeadersEntry
+	nil,                        // 18: tyto.topology.Liveness.StolenCpuPercentsEntry
 }
 var file_internal_topology_topology_proto_depIdxs = []int32{
 	10, // 0: tyto.topology.Map.nodes:type_name -> tyto.topology.Node
@@ -1536,11 +1550,12 @@ var file_internal_topology_topology_proto_depIdxs = []int32{
 	14, // 16: tyto.topology.AccessKey.grants:type_name -> tyto.topology.Grant
 	16, // 17: tyto.topology.Liveness.down_milliseconds:type_name -> tyto.topology.Liveness.DownMillisecondsEntry
 	17, // 18: tyto.topology.Liveness.leaders:type_name -> tyto.topology.Liveness.LeadersEntry
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // 19: tyto.topology.Liveness.stolen_cpu_percents:type_name -> tyto.topology.Liveness.StolenCpuPercentsEntry
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_topology_topology_proto_init() }
@@ -1554,7 +1569,7 @@ func file_internal_topology_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_topology_topology_proto_rawDesc), len(file_internal_topology_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

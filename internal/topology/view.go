@@ -201,5 +201,11 @@ func (v *View) GetDowntime(node NodeID) time.Duration {
 	return time.Duration(v.liveness.Load().GetDownMilliseconds()[node]) * time.Millisecond
 }
 
+// GetStolenCPUShare returns the share of node's demand for CPU that its hypervisor is expected to withhold in the
+// next seconds. It is 0 below 0.15, if it is unknown, and if all nodes share one machine.
+func (v *View) GetStolenCPUShare(node NodeID) float64 {
+	return float64(v.liveness.Load().GetStolenCpuPercents()[node]) / 100
+}
+
 // GetLeaderHint returns the node that last reported leading shard, or 0.
 func (v *View) GetLeaderHint(shard ShardID) NodeID { return v.liveness.Load().GetLeaders()[shard] }

@@ -1,0 +1,39 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+func TestNodesLearnTheForecastsOfStolenCPU(t *testing.T) {
+	t.Parallel()
+	clusterMap, now := newPlannedCluster(t, 3, 4).clusterMap, clock.Instant(time.Hour)
+	view := topology.NewView(1, clusterMap)
+	observed, request := newObservations(1, view, now), &HeartbeatRequest{ReportsId: 1}
+	var liveness *topology.Liveness
+	runPlans := func(planCount int, shares ...float32) {
+		for range planCount {
+			now = now.Add(settleTime)
+			for index, share := range shares {
+				observed.recordHeartbeat(clusterMap.Nodes[index].Id, &HeartbeatRequest{Registration: &Registration{}, StolenCpuShare: share}, now)
+			}
+			observed.planActions(view.Snapshot(), now, &Config{})
+			observed.refreshLiveness(view.Snapshot(), now)
+			response := &HeartbeatResponse{}
+			if observed.liveness.describeTo(request, response); response.Liveness != nil {
+				liveness, request.LivenessVersion = applyLiveness(liveness, response), response.LivenessVersion
+				view.SetLiveness(liveness)
+			}
+		}
+	}
+	runPlans(stolenMeanPlanCount, 0.6, 0.05, 0.05)
+	runPlans(1, 0, 0.65, 0.05)
+	for index, expected := range []float64{0.3, 0.35, 0} {
+		require.InDelta(t, expected, view.GetStolenCPUShare(clusterMap.Nodes[index].Id), 0.001)
+	}
+}

@@ -66,7 +66,13 @@ func (s *server) startDrain(request *http.Request) (topology.NodeID, error) {
 		return 0, err
 	}
 	// The change returns when the nodes that are up know of it, so none adds an extent after the scan.
-	return node.Id, s.changeMap(request, &control.ChangeRequest{Change: &control.ChangeRequest_DrainNode{DrainNode: node.Id}})
+	return node.Id, s.changeNode(request, node, &control.ChangeRequest{Change: &control.ChangeRequest_DrainNode{DrainNode: node.Id}})
+}
+
+// changeNode makes change unless a decommission has started or was cancelled since node was read.
+func (s *server) changeNode(request *http.Request, node *topology.Node, change *control.ChangeRequest) error {
+	change.ExpectedChangeCount = new(node.DrainChangeCount)
+	return s.changeMap(request, change)
 }
 
 func (s *server) decommissionNode(request *http.Request, _ struct{}) (progress DrainProgress, err error) {
@@ -98,7 +104,7 @@ func (s *server) decommissionNode(request *http.Request, _ struct{}) (progress D
 		return progress, nil
 	}
 	progress.Removed = true
-	return progress, s.changeMap(request, &control.ChangeRequest{Change: &control.ChangeRequest_RemoveNode{RemoveNode: node.Id}})
+	return progress, s.changeNode(request, node, &control.ChangeRequest{Change: &control.ChangeRequest_RemoveNode{RemoveNode: node.Id}})
 }
 
 // lacksVoterTarget reports whether a shard has a voter on node that no running node of its zone can take.
@@ -116,5 +122,5 @@ func (s *server) cancelDecommission(request *http.Request, _ struct{}) (struct{}
 	if err != nil {
 		return struct{}{}, err
 	}
-	return struct{}{}, s.changeMap(request, &control.ChangeRequest{Change: &control.ChangeRequest_UndrainNode{UndrainNode: node.Id}})
+	return struct{}{}, s.changeNode(request, node, &control.ChangeRequest{Change: &control.ChangeRequest_UndrainNode{UndrainNode: node.Id}})
 }

@@ -100,13 +100,13 @@ func needsUpgradedCluster(key *topology.AccessKey, options KeyOptions) bool {
 	return options.AccessKey != "" || slices.ContainsFunc(key.Grants, (*topology.Grant).GetAllowsPut)
 }
 
-// checkClusterIsUpgraded precedes a change, because the controller may run an earlier version, which lacks the check.
-func (s *server) checkClusterIsUpgraded(request *http.Request, description string) error {
+// getUpgradedMap precedes a change, because the controller may run an earlier version, which lacks the check.
+func (s *server) getUpgradedMap(request *http.Request, description string) (*topology.Map, error) {
 	reports, err := getReports(request.Context(), s.Backend)
 	if err == nil && !reports.Map.Supports(topology.FeatureAccessPolicies) {
-		return &control.RefusalError{Reason: description + " needs every node to run this version"}
+		return nil, &control.RefusalError{Reason: description + " needs every node to run this version"}
 	}
-	return err
+	return reports.GetMap(), err
 }
 
 func (s *server) createKey(request *http.Request, options KeyOptions) (Key, error) {
@@ -123,7 +123,7 @@ func (s *server) createKey(request *http.Request, options KeyOptions) (Key, erro
 		return Key{}, &control.RefusalError{Reason: err.Error()}
 	}
 	if needsUpgradedCluster(key, options) {
-		if err := s.checkClusterIsUpgraded(request, "an imported key or a read-put grant"); err != nil {
+		if _, err := s.getUpgradedMap(request, "an imported key or a read-put grant"); err != nil {
 			return Key{}, err
 		}
 	}
@@ -150,10 +150,11 @@ func (s *server) setGrants(request *http.Request, grants []string) (struct{}, er
 	if err := restrictKey(key, KeyOptions{Grants: grants}); err != nil {
 		return struct{}{}, &control.RefusalError{Reason: err.Error()}
 	}
-	if err := s.checkClusterIsUpgraded(request, "a change of grants"); err != nil {
+	clusterMap, err := s.getUpgradedMap(request, "a change of grants")
+	if err != nil {
 		return struct{}{}, err
 	}
-	return struct{}{}, s.changeMap(request, &control.ChangeRequest{Change: &control.ChangeRequest_SetGrants{SetGrants: key}})
+	return struct{}{}, s.changeMap(request, control.NewGrantsChange(clusterMap, key))
 }
 
 func (s *server) revokeKey(request *http.Request, _ struct{}) (struct{}, error) {

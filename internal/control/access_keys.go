@@ -71,7 +71,13 @@ func addAccessKey(clusterMap *topology.Map, key *topology.AccessKey) error {
 	return nil
 }
 
-func setGrants(clusterMap *topology.Map, change *topology.AccessKey) error {
+// NewGrantsChange returns a request for the grants of key, which fails if they have changed since clusterMap.
+func NewGrantsChange(clusterMap *topology.Map, key *topology.AccessKey) *ChangeRequest {
+	count := findAccessKey(clusterMap, key.Id).GetGrantChangeCount()
+	return &ChangeRequest{Change: &ChangeRequest_SetGrants{SetGrants: key}, ExpectedChangeCount: &count}
+}
+
+func setGrants(clusterMap *topology.Map, change *topology.AccessKey, expectedCount *uint64) error {
 	listed := findAccessKey(clusterMap, change.Id)
 	switch {
 	case !clusterMap.Supports(topology.FeatureAccessPolicies):
@@ -80,9 +86,13 @@ func setGrants(clusterMap *topology.Map, change *topology.AccessKey) error {
 		return newRefusal("access key %q does not exist", change.Id)
 	case len(change.Grants) == 0:
 		return newRefusal("access key %q would have no grant; revoke it instead", change.Id)
+	case slices.EqualFunc(listed.Grants, change.Grants, (*topology.Grant).EqualVT):
+		return nil
+	case isCountOutdated(expectedCount, listed.GrantChangeCount):
+		return newRefusal("another command has changed the grants of access key %q: check 'tyto key list'", change.Id)
 	}
 	changed := listed.CloneVT()
-	changed.Grants = change.Grants
+	changed.Grants, changed.GrantChangeCount = change.Grants, getNextChangeCount(clusterMap, listed.GrantChangeCount)
 	clusterMap.AccessKeys[slices.Index(clusterMap.AccessKeys, listed)] = changed
 	return nil
 }

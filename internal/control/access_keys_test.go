@@ -49,13 +49,13 @@ func TestGrantChangesAreRefusedIfEmptyOrDuringAnUpgrade(t *testing.T) {
 	clusterMap := &topology.Map{Nodes: []*topology.Node{{ProtocolVersion: 3}}}
 	require.ErrorContains(t, addAccessKey(clusterMap, change), "every node")
 	require.NoError(t, addAccessKey(clusterMap, &topology.AccessKey{Id: "key", Secret: "secret"}))
-	require.ErrorContains(t, setGrants(clusterMap, change), "every node")
+	require.ErrorContains(t, setGrants(clusterMap, change, nil), "every node")
 
 	clusterMap.Nodes[0].ProtocolVersion = topology.ProtocolVersion
 	earlier := slices.Clone(clusterMap.AccessKeys)
-	require.ErrorContains(t, setGrants(clusterMap, &topology.AccessKey{Id: "key"}), "no grant")
-	require.ErrorContains(t, setGrants(clusterMap, &topology.AccessKey{Id: "other", Grants: change.Grants}), "does not exist")
-	require.NoError(t, setGrants(clusterMap, change))
-	require.True(t, clusterMap.AccessKeys[0].EqualVT(&topology.AccessKey{Id: "key", Secret: "secret", Grants: change.Grants}))
+	require.ErrorContains(t, setGrants(clusterMap, &topology.AccessKey{Id: "key"}, nil), "no grant")
+	require.ErrorContains(t, setGrants(clusterMap, &topology.AccessKey{Id: "other", Grants: change.Grants}, nil), "does not exist")
+	require.NoError(t, setGrants(clusterMap, change, nil))
+	require.True(t, clusterMap.AccessKeys[0].EqualVT(&topology.AccessKey{Id: "key", Secret: "secret", Grants: change.Grants, GrantChangeCount: 1}))
 	require.True(t, hasRemovedOrChangedKey(earlier, clusterMap.AccessKeys))
 }

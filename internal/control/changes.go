@@ -74,23 +74,36 @@ func (c mapChanges) apply(clusterMap *topology.Map) error {
 	return nil
 }
 
-// applyChange makes an operator's change. A request may arrive twice, after a failover.
+// isCountOutdated reports whether another change has followed the sender's read of expectedCount, which may be nil.
+func isCountOutdated(expectedCount *uint64, count uint64) bool {
+	return expectedCount != nil && *expectedCount != count
+}
+
+// getNextChangeCount returns the value that count has after one more change.
+func getNextChangeCount(clusterMap *topology.Map, count uint64) uint64 {
+	if !clusterMap.Supports(topology.FeatureChangeCounts) {
+		return count
+	}
+	return count + 1
+}
+
+// applyChange makes an operator's change. A request arrives again after a timeout or a failover, even after a later request.
 func applyChange(clusterMap *topology.Map, request *ChangeRequest, keyring *encryption.Keyring) error {
 	switch change := request.Change.(type) {
 	case *ChangeRequest_AddAccessKey:
 		return addWrappedAccessKey(clusterMap, change.AddAccessKey, keyring)
 	case *ChangeRequest_SetGrants:
-		return setGrants(clusterMap, change.SetGrants)
+		return setGrants(clusterMap, change.SetGrants, request.ExpectedChangeCount)
 	case *ChangeRequest_RevokeAccessKey:
 		if !revokeAccessKeys(clusterMap, change.RevokeAccessKey) {
 			return newRefusal("access key %q does not exist", change.RevokeAccessKey)
 		}
 	case *ChangeRequest_DrainNode:
-		return setDraining(clusterMap, change.DrainNode, true)
+		return setDraining(clusterMap, change.DrainNode, true, request.ExpectedChangeCount)
 	case *ChangeRequest_UndrainNode:
-		return setDraining(clusterMap, change.UndrainNode, false)
+		return setDraining(clusterMap, change.UndrainNode, false, request.ExpectedChangeCount)
 	case *ChangeRequest_RemoveNode:
-		return removeNode(clusterMap, change.RemoveNode)
+		return removeNode(clusterMap, change.RemoveNode, request.ExpectedChangeCount)
 	case *ChangeRequest_AnnounceDefaultEncryption:
 		clusterMap.DefaultEncryptionCount++
 	case *ChangeRequest_ReleaseDeletionHold:

@@ -1601,8 +1601,11 @@ type ChangeRequest struct {
 	Change isChangeRequest_Change `protobuf_oneof:"change"`
 	// With revoke_access_key: the operator states that no removed node is running.
 	AssumesRemovedNodesStopped bool `protobuf:"varint,6,opt,name=assumes_removed_nodes_stopped,json=assumesRemovedNodesStopped,proto3" json:"assumes_removed_nodes_stopped,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// The Node.drain_change_count or AccessKey.grant_change_count that the sender has read. With another count in the map,
+	// the request succeeds only if it changes nothing, so that its retry cannot undo a later change.
+	ExpectedChangeCount *uint64 `protobuf:"varint,49,opt,name=expected_change_count,json=expectedChangeCount,proto3,oneof" json:"expected_change_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ChangeRequest) Reset() {
@@ -1719,6 +1722,13 @@ func (x *ChangeRequest) GetAssumesRemovedNodesStopped() bool {
 		return x.AssumesRemovedNodesStopped
 	}
 	return false
+}
+
+func (x *ChangeRequest) GetExpectedChangeCount() uint64 {
+	if x != nil && x.ExpectedChangeCount != nil {
+		return *x.ExpectedChangeCount
+	}
+	return 0
 }
 
 type isChangeRequest_Change interface {
@@ -2392,7 +2402,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe8\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbb\x04\n" +
 	"\rChangeRequest\x12@\n" +
 	"\x0eadd_access_key\x18\x01 \x01(\v2\x18.tyto.topology.AccessKeyH\x00R\faddAccessKey\x12,\n" +
 	"\x11revoke_access_key\x18\x02 \x01(\tH\x00R\x0frevokeAccessKey\x12\x1f\n" +
@@ -2405,8 +2415,10 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\n" +
 	"set_grants\x18\x15 \x01(\v2\x18.tyto.topology.AccessKeyH\x00R\tsetGrants\x12@\n" +
 	"\x1bannounce_default_encryption\x180 \x01(\bH\x00R\x19announceDefaultEncryption\x12A\n" +
-	"\x1dassumes_removed_nodes_stopped\x18\x06 \x01(\bR\x1aassumesRemovedNodesStoppedB\b\n" +
-	"\x06change\"A\n" +
+	"\x1dassumes_removed_nodes_stopped\x18\x06 \x01(\bR\x1aassumesRemovedNodesStopped\x127\n" +
+	"\x15expected_change_count\x181 \x01(\x04H\x01R\x13expectedChangeCount\x88\x01\x01B\b\n" +
+	"\x06changeB\x18\n" +
+	"\x16_expected_change_count\"A\n" +
 	"\x0eChangeResponse\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x15.tyto.control.OutcomeR\aoutcome\".\n" +
 	"\rResizeRequest\x12\x1d\n" +

@@ -557,6 +557,10 @@ func (m *ChangeRequest) CloneVT() *ChangeRequest {
 	if m.Change != nil {
 		r.Change = m.Change.(interface{ CloneVT() isChangeRequest_Change }).CloneVT()
 	}
+	if rhs := m.ExpectedChangeCount; rhs != nil {
+		tmpVal := *rhs
+		r.ExpectedChangeCount = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1635,6 +1639,9 @@ func (this *ChangeRequest) EqualVT(that *ChangeRequest) bool {
 		}
 	}
 	if this.AssumesRemovedNodesStopped != that.AssumesRemovedNodesStopped {
+		return false
+	}
+	if p, q := this.ExpectedChangeCount, that.ExpectedChangeCount; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3739,6 +3746,13 @@ func (m *ChangeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ExpectedChangeCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExpectedChangeCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.AssumesRemovedNodesStopped {
 		i--
 		if m.AssumesRemovedNodesStopped {
@@ -5024,6 +5038,9 @@ func (m *ChangeRequest) SizeVT() (n int) {
 	}
 	if m.AssumesRemovedNodesStopped {
 		n += 2
+	}
+	if m.ExpectedChangeCount != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ExpectedChangeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9833,6 +9850,26 @@ func (m *ChangeRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Change = &ChangeRequest_AnnounceDefaultEncryption{AnnounceDefaultEncryption: b}
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedChangeCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectedChangeCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15574,6 +15611,26 @@ func (m *ChangeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Change = &ChangeRequest_AnnounceDefaultEncryption{AnnounceDefaultEncryption: b}
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedChangeCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectedChangeCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

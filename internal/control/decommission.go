@@ -7,10 +7,16 @@ import (
 )
 
 // setDraining refuses to drain a node whose voters would have nowhere to go (I1).
-func setDraining(clusterMap *topology.Map, id topology.NodeID, isDraining bool) error {
+func setDraining(clusterMap *topology.Map, id topology.NodeID, isDraining bool, expectedCount *uint64) error {
 	node := topology.NewSnapshot(clusterMap).FindNode(id)
 	if node == nil {
 		return newRefusal("node %d does not exist", id)
+	}
+	if node.Draining != isDraining && isCountOutdated(expectedCount, node.DrainChangeCount) {
+		if isDraining {
+			return newRefusal("the decommission of node %q was cancelled", node.Name)
+		}
+		return newRefusal("another command has started to decommission node %q", node.Name)
 	}
 	remaining := 0
 	for _, other := range clusterMap.Nodes {
@@ -22,7 +28,9 @@ func setDraining(clusterMap *topology.Map, id topology.NodeID, isDraining bool) 
 		return newRefusal("zone %q would have %d storage nodes without node %q, and needs %d: add a node first",
 			node.Zone, remaining, node.Name, topology.VotersPerZone)
 	}
-	node.Draining = isDraining
+	if node.Draining != isDraining {
+		node.Draining, node.DrainChangeCount = isDraining, getNextChangeCount(clusterMap, node.DrainChangeCount)
+	}
 	return nil
 }
 
@@ -37,9 +45,9 @@ func CountVoters(clusterMap *topology.Map, node topology.NodeID) int {
 	return count
 }
 
-func removeNode(clusterMap *topology.Map, id topology.NodeID) error {
+func removeNode(clusterMap *topology.Map, id topology.NodeID, expectedCount *uint64) error {
 	node := topology.NewSnapshot(clusterMap).FindNode(id)
-	if node != nil && (!node.Draining || CountVoters(clusterMap, id) > 0) {
+	if node != nil && (!node.Draining || isCountOutdated(expectedCount, node.DrainChangeCount) || CountVoters(clusterMap, id) > 0) {
 		return newRefusal("node %q has not been drained", node.Name)
 	}
 	clusterMap.Nodes = slices.DeleteFunc(clusterMap.Nodes, func(other *topology.Node) bool { return other == node })

@@ -59,6 +59,8 @@ const (
 	FeatureVersionConditions
 	// FeatureChangeBudget is the request that precedes a split or a merge.
 	FeatureChangeBudget
+	// FeatureChangeCounts is Node.drain_change_count and AccessKey.grant_change_count.
+	FeatureChangeCounts
 	// FeatureSessionTimes is the floors of sessions that are times, and the eviction by age.
 	FeatureSessionTimes
 	// FeatureIdleAbortGenerations is the check of the bucket's generation in the abort of an idle upload.
@@ -91,6 +93,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureCallResults:         5,
 	FeatureVersionConditions:   5,
 	FeatureChangeBudget:        5,
+	FeatureChangeCounts:        5,
 
 	FeatureIdleAbortGenerations: 5,
 }

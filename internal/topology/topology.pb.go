@@ -833,9 +833,11 @@ type Node struct {
 	// protocol_version, so that the cluster's version does not fall.
 	IsUpgradePending bool `protobuf:"varint,21,opt,name=is_upgrade_pending,json=isUpgradePending,proto3" json:"is_upgrade_pending,omitempty"`
 	// The IDs of the keys in the node's --master-key-file, the newest last.
-	MasterKeyIds  []uint64 `protobuf:"fixed64,48,rep,packed,name=master_key_ids,json=masterKeyIds,proto3" json:"master_key_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MasterKeyIds []uint64 `protobuf:"fixed64,48,rep,packed,name=master_key_ids,json=masterKeyIds,proto3" json:"master_key_ids,omitempty"`
+	// The number of changes of draining since FeatureChangeCounts.
+	DrainChangeCount uint64 `protobuf:"varint,49,opt,name=drain_change_count,json=drainChangeCount,proto3" json:"drain_change_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -943,6 +945,13 @@ func (x *Node) GetMasterKeyIds() []uint64 {
 		return x.MasterKeyIds
 	}
 	return nil
+}
+
+func (x *Node) GetDrainChangeCount() uint64 {
+	if x != nil {
+		return x.DrainChangeCount
+	}
+	return 0
 }
 
 type Disk struct {
@@ -1142,9 +1151,11 @@ type AccessKey struct {
 	// 0 means never.
 	ExpiresUnixSeconds int64 `protobuf:"varint,6,opt,name=expires_unix_seconds,json=expiresUnixSeconds,proto3" json:"expires_unix_seconds,omitempty"`
 	// The master key that wraps secret, or 0.
-	MasterKeyId   uint64 `protobuf:"fixed64,48,opt,name=master_key_id,json=masterKeyId,proto3" json:"master_key_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MasterKeyId uint64 `protobuf:"fixed64,48,opt,name=master_key_id,json=masterKeyId,proto3" json:"master_key_id,omitempty"`
+	// The number of changes of grants since FeatureChangeCounts.
+	GrantChangeCount uint64 `protobuf:"varint,49,opt,name=grant_change_count,json=grantChangeCount,proto3" json:"grant_change_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AccessKey) Reset() {
@@ -1222,6 +1233,13 @@ func (x *AccessKey) GetExpiresUnixSeconds() int64 {
 func (x *AccessKey) GetMasterKeyId() uint64 {
 	if x != nil {
 		return x.MasterKeyId
+	}
+	return 0
+}
+
+func (x *AccessKey) GetGrantChangeCount() uint64 {
+	if x != nil {
+		return x.GrantChangeCount
 	}
 	return 0
 }
@@ -1431,7 +1449,7 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\vMapManifest\x12*\n" +
 	"\x06header\x18\x01 \x01(\v2\x12.tyto.topology.MapR\x06header\x12\x1f\n" +
 	"\vpage_hashes\x18\x02 \x03(\fR\n" +
-	"pageHashes\"\xdb\x02\n" +
+	"pageHashes\"\x89\x03\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1443,7 +1461,8 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\bdraining\x18\b \x01(\bR\bdraining\x12)\n" +
 	"\x10protocol_version\x18\x14 \x01(\rR\x0fprotocolVersion\x12,\n" +
 	"\x12is_upgrade_pending\x18\x15 \x01(\bR\x10isUpgradePending\x12$\n" +
-	"\x0emaster_key_ids\x180 \x03(\x06R\fmasterKeyIds\"\xd9\x01\n" +
+	"\x0emaster_key_ids\x180 \x03(\x06R\fmasterKeyIds\x12,\n" +
+	"\x12drain_change_count\x181 \x01(\x04R\x10drainChangeCount\"\xd9\x01\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x12\n" +
@@ -1462,7 +1481,7 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x04R\x06voters\x12\x1a\n" +
-	"\blearners\x18\x06 \x03(\x04R\blearners\"\xfd\x01\n" +
+	"\blearners\x18\x06 \x03(\x04R\blearners\"\xab\x02\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x12\n" +
@@ -1470,7 +1489,8 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\x14created_unix_seconds\x18\x04 \x01(\x03R\x12createdUnixSeconds\x12,\n" +
 	"\x06grants\x18\x05 \x03(\v2\x14.tyto.topology.GrantR\x06grants\x120\n" +
 	"\x14expires_unix_seconds\x18\x06 \x01(\x03R\x12expiresUnixSeconds\x12\"\n" +
-	"\rmaster_key_id\x180 \x01(\x06R\vmasterKeyId\"r\n" +
+	"\rmaster_key_id\x180 \x01(\x06R\vmasterKeyId\x12,\n" +
+	"\x12grant_change_count\x181 \x01(\x04R\x10grantChangeCount\"r\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1a\n" +

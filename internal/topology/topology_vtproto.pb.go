@@ -326,6 +326,7 @@ func (m *Node) CloneVT() *Node {
 	r.Draining = m.Draining
 	r.ProtocolVersion = m.ProtocolVersion
 	r.IsUpgradePending = m.IsUpgradePending
+	r.DrainChangeCount = m.DrainChangeCount
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*Disk, len(rhs))
 		for k, v := range rhs {
@@ -425,6 +426,7 @@ func (m *AccessKey) CloneVT() *AccessKey {
 	r.CreatedUnixSeconds = m.CreatedUnixSeconds
 	r.ExpiresUnixSeconds = m.ExpiresUnixSeconds
 	r.MasterKeyId = m.MasterKeyId
+	r.GrantChangeCount = m.GrantChangeCount
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*Grant, len(rhs))
 		for k, v := range rhs {
@@ -1028,6 +1030,9 @@ func (this *Node) EqualVT(that *Node) bool {
 			return false
 		}
 	}
+	if this.DrainChangeCount != that.DrainChangeCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1166,6 +1171,9 @@ func (this *AccessKey) EqualVT(that *AccessKey) bool {
 		return false
 	}
 	if this.MasterKeyId != that.MasterKeyId {
+		return false
+	}
+	if this.GrantChangeCount != that.GrantChangeCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2055,6 +2063,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DrainChangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainChangeCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.MasterKeyIds) > 0 {
 		for iNdEx := len(m.MasterKeyIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2348,6 +2363,13 @@ func (m *AccessKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GrantChangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantChangeCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.MasterKeyId != 0 {
 		i -= 8
@@ -2893,6 +2915,9 @@ func (m *Node) SizeVT() (n int) {
 	if len(m.MasterKeyIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.MasterKeyIds)*8)) + len(m.MasterKeyIds)*8
 	}
+	if m.DrainChangeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DrainChangeCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3003,6 +3028,9 @@ func (m *AccessKey) SizeVT() (n int) {
 	}
 	if m.MasterKeyId != 0 {
 		n += 10
+	}
+	if m.GrantChangeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GrantChangeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5461,6 +5489,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MasterKeyIds", wireType)
 			}
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainChangeCount", wireType)
+			}
+			m.DrainChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DrainChangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6222,6 +6269,25 @@ func (m *AccessKey) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MasterKeyId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantChangeCount", wireType)
+			}
+			m.GrantChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrantChangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9169,6 +9235,25 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MasterKeyIds", wireType)
 			}
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainChangeCount", wireType)
+			}
+			m.DrainChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DrainChangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9948,6 +10033,25 @@ func (m *AccessKey) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MasterKeyId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantChangeCount", wireType)
+			}
+			m.GrantChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrantChangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,9 +1,7 @@
 package journal_test
 
 import (
-	"flag"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -14,13 +12,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
 	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
 )
-
-var commitModelDuration = flag.Duration("commit-model-duration", 0, "virtual time that each case of TestCommitLatencyModel measures; 0 skips it")
 
 // runWithCounters passes a function that returns the sum of tyto_journal_NAME_total over all nodes.
 func runWithCounters(t *testing.T, body func(t *testing.T, c *testCluster, sumCounter func(name string) float64)) {
@@ -39,8 +35,8 @@ func runWithCounters(t *testing.T, body func(t *testing.T, c *testCluster, sumCo
 }
 
 // proposeAtRate proposes at Poisson arrivals of rate per second, and returns the latencies in ascending order.
-func (c *testCluster) proposeAtRate(rate float64, duration time.Duration) (latencies []time.Duration) {
-	random, replica := rand.New(rand.NewPCG(1, 2)), c.getLeaderReplica(1)
+func (c *testCluster) proposeAtRate(shard topology.ShardID, rate float64, duration time.Duration) (latencies []time.Duration) {
+	random, replica := rand.New(rand.NewPCG(1, 2)), c.getLeaderReplica(shard)
 	var mutex sync.Mutex
 	var proposals sync.WaitGroup
 	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Duration(random.ExpFloat64() / rate * float64(time.Second))) {
@@ -75,9 +71,9 @@ func (c *testCluster) listImmediateFollowers() []*node {
 func TestBusyLeaderDefersAppendsToThreeFollowers(t *testing.T) {
 	runWithCounters(t, func(t *testing.T, c *testCluster, sumCounter func(string) float64) {
 		c.Network.SetDefaultConditions(rpc.Conditions{Delay: 300 * time.Microsecond})
-		c.proposeAtRate(300, 300*time.Millisecond)
+		c.proposeAtRate(1, 300, 300*time.Millisecond)
 		entryCount, envelopeCount := sumCounter("proposed_entries"), sumCounter("sent_envelopes")
-		c.proposeAtRate(300, time.Second)
+		c.proposeAtRate(1, 300, time.Second)
 		require.Less(t, (sumCounter("sent_envelopes")-envelopeCount)/(sumCounter("proposed_entries")-entryCount), 13.0)
 		require.Len(t, c.listImmediateFollowers(), 5)
 
@@ -92,9 +88,9 @@ func TestBusyLeaderDefersAppendsToThreeFollowers(t *testing.T) {
 func TestLateCommitReplacesTheFollowersThatItWaitsFor(t *testing.T) {
 	runWithCounters(t, func(t *testing.T, c *testCluster, sumCounter func(string) float64) {
 		c.Network.SetDefaultConditions(rpc.Conditions{Delay: 300 * time.Microsecond})
-		c.proposeAtRate(300, 300*time.Millisecond)
+		c.proposeAtRate(1, 300, 300*time.Millisecond)
 		c.isolate(c.listImmediateFollowers()[:3]...)
-		require.Less(t, slices.Max(c.proposeAtRate(300, 500*time.Millisecond)), 10*time.Millisecond)
+		require.Less(t, slices.Max(c.proposeAtRate(1, 300, 500*time.Millisecond)), 10*time.Millisecond)
 		require.LessOrEqual(t, sumCounter("late_commits"), 1.0)
 	})
 }
@@ -102,7 +98,7 @@ func TestLateCommitReplacesTheFollowersThatItWaitsFor(t *testing.T) {
 func TestTransferToAFollowerWithDeferredAppendsDoesNotWaitForATick(t *testing.T) {
 	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
 		c.Network.SetDefaultConditions(rpc.Conditions{Delay: 300 * time.Microsecond})
-		c.proposeAtRate(300, 300*time.Millisecond)
+		c.proposeAtRate(1, 300, 300*time.Millisecond)
 		leader := c.WaitForLeader(1)
 		successor := c.listOthers(append(c.listImmediateFollowers(), leader)...)[0]
 		startedAt := time.Now()
@@ -110,40 +106,4 @@ func TestTransferToAFollowerWithDeferredAppendsDoesNotWaitForATick(t *testing.T)
 		require.Less(t, time.Since(startedAt), 2*time.Millisecond)
 		require.Equal(t, successor, c.WaitForLeader(1))
 	})
-}
-
-// TestCommitLatencyModel prints the figures of journal/decisions/small-writes.md. All its times are virtual.
-func TestCommitLatencyModel(t *testing.T) {
-	if *commitModelDuration == 0 {
-		t.Skip("needs -commit-model-duration")
-	}
-	networks := map[string]struct {
-		median time.Duration
-		sigma  float64
-	}{"local": {200 * time.Microsecond, 0.5}, "quiet": {1300 * time.Microsecond, 0.8}, "loaded": {2200 * time.Microsecond, 1.03}}
-	for name, network := range networks {
-		for _, rate := range []float64{80, 640} {
-			t.Run(fmt.Sprint(name, "/", rate), func(t *testing.T) {
-				runWithCounters(t, func(t *testing.T, c *testCluster, sumCounter func(string) float64) {
-					leader := c.WaitForLeader(1)
-					go func() {
-						for random := rand.New(rand.NewPCG(1, 1)); clock.Sleep(t.Context(), 10*time.Millisecond); {
-							for _, other := range c.Nodes {
-								for _, follower := range c.listOthers(other) {
-									delay := time.Duration(float64(network.median) * math.Exp(network.sigma*random.NormFloat64()))
-									c.Network.SetConditions(other.Name, follower.Name, rpc.Conditions{Delay: delay})
-								}
-							}
-						}
-					}()
-					c.proposeAtRate(rate, time.Second)
-					envelopeCount := sumCounter("sent_envelopes")
-					latencies := c.proposeAtRate(rate, *commitModelDuration)
-					require.Equal(t, leader, c.WaitForLeader(1))
-					t.Logf("%s %.0f/s: p50 %.1f ms, p99 %.1f ms, %.2f envelopes per write", name, rate, latencies[len(latencies)/2].Seconds()*1000,
-						latencies[len(latencies)*99/100].Seconds()*1000, (sumCounter("sent_envelopes")-envelopeCount)/float64(len(latencies)))
-				})
-			})
-		}
-	}
 }

@@ -322,7 +322,7 @@ func (c *testCluster) publishDirectory() {
 	}
 }
 
-// sumCounters returns the sum of each counter over its labels.
+// sumCounters returns the sum of each counter over its labels, and for each label value as NAME_VALUE_total.
 func sumCounters(test testing.TB, registry *prometheus.Registry) map[string]float64 {
 	families, err := registry.Gather()
 	require.NoError(test, err)
@@ -330,6 +330,9 @@ func sumCounters(test testing.TB, registry *prometheus.Registry) map[string]floa
 	for _, family := range families {
 		for _, metric := range family.Metric {
 			counters[family.GetName()] += metric.GetCounter().GetValue()
+			for _, label := range metric.Label {
+				counters[strings.TrimSuffix(family.GetName(), "total")+label.GetValue()+"_total"] += metric.GetCounter().GetValue()
+			}
 		}
 	}
 	return counters

@@ -78,12 +78,12 @@ func (s *Store) sendOutbox() {
 	for _, envelope := range s.outbox.envelopes {
 		envelope.FromStore = s.ID()
 		messageCount += len(envelope.Messages)
+		s.metrics.envelopes[classifyEnvelope(envelope)].Inc()
 		if address := s.getAddress(envelope.ToStore); address != "" {
 			_ = deliverMethod.Send(s.config.Transport, address, envelope) // Raft repeats what is lost.
 		}
 	}
 	s.metrics.messages.Add(float64(messageCount))
-	s.metrics.envelopes.Add(float64(len(s.outbox.envelopes)))
 	s.outbox.clear()
 }
 

@@ -3,23 +3,52 @@ package journal
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
+const (
+	appendEnvelope = iota
+	appendResponseEnvelope
+	heartbeatEnvelope
+	heartbeatResponseEnvelope
+	pingEnvelope
+	otherEnvelope
+)
+
+var envelopeKindNames = [...]string{"append", "append_response", "heartbeat", "heartbeat_response", "ping", "other"}
+
+func classifyEnvelope(envelope *Envelope) int {
+	switch first := envelope.Messages[0]; {
+	case first.isRaft(raftpb.MsgApp):
+		return appendEnvelope
+	case first.isRaft(raftpb.MsgAppResp):
+		return appendResponseEnvelope
+	case first.isRaft(raftpb.MsgHeartbeat):
+		return heartbeatEnvelope
+	case first.isRaft(raftpb.MsgHeartbeatResp):
+		return heartbeatResponseEnvelope
+	case first.Kind == Kind_KIND_PING || first.Kind == Kind_KIND_PONG:
+		return pingEnvelope
+	}
+	return otherEnvelope
+}
+
 type metrics struct {
-	commands, entries, messages, envelopes prometheus.Counter
-	logBytes, elections, snapshots         prometheus.Counter
-	splits, merges, waitingReads           prometheus.Counter
-	transfers, handovers                   prometheus.Counter
-	earlyFlushes                           prometheus.Counter
-	lateCommits                            prometheus.Counter
-	readProbes                             prometheus.Counter
-	keepalives                             prometheus.Counter
-	quiescentReplicas                      prometheus.Gauge
-	syncSeconds                            prometheus.Histogram
-	roundTripSeconds, divergedReplicas     prometheus.Gauge
-	unverifiedAgeSeconds, discardedFiles   prometheus.Gauge
-	registerer                             prometheus.Registerer
-	collectors                             []prometheus.Collector
+	commands, entries, messages          prometheus.Counter
+	envelopes                            [len(envelopeKindNames)]prometheus.Counter
+	logBytes, elections, snapshots       prometheus.Counter
+	splits, merges, waitingReads         prometheus.Counter
+	transfers, handovers                 prometheus.Counter
+	earlyFlushes                         prometheus.Counter
+	lateCommits                          prometheus.Counter
+	readProbes                           prometheus.Counter
+	keepalives                           prometheus.Counter
+	quiescentReplicas                    prometheus.Gauge
+	syncSeconds                          prometheus.Histogram
+	roundTripSeconds, divergedReplicas   prometheus.Gauge
+	unverifiedAgeSeconds, discardedFiles prometheus.Gauge
+	registerer                           prometheus.Registerer
+	collectors                           []prometheus.Collector
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -33,7 +62,13 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	m.commands = newCounter("proposed_commands", "Commands proposed as leader.")
 	m.entries = newCounter("proposed_entries", "Log entries proposed as leader.")
 	m.messages = newCounter("sent_messages", "Messages sent to other replicas.")
-	m.envelopes = newCounter("sent_envelopes", "Network messages that carried them.")
+	envelopes := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "tyto_journal_sent_envelopes_total", Help: "Network messages that carried them, by the kind of the first.",
+	}, []string{"kind"})
+	m.collectors = append(m.collectors, envelopes)
+	for kind, name := range envelopeKindNames {
+		m.envelopes[kind] = envelopes.WithLabelValues(name)
+	}
 	m.keepalives = newCounter("sent_keepalives", "Calls that replaced the heartbeats of quiescent shards.")
 	m.lateCommits = newCounter("late_commits", "Commits that were late, so that deferred appends were sent early.")
 	m.logBytes = newCounter("log_bytes", "Bytes written to the log, with padding.")

@@ -45,16 +45,24 @@ func runQuiescentCluster(t *testing.T, shardCount int, isLeaseless bool, body fu
 }
 
 // countDuring returns the increase of a counter of all stores while action runs.
-func (c *quiescentCluster) countDuring(counter string, action func()) (increase float64) {
-	sumCounter := func() (sum float64) {
+func (c *quiescentCluster) countDuring(counter string, action func()) float64 {
+	return c.countAllDuring(action)["tyto_journal_"+counter+"_total"]
+}
+
+// countAllDuring is countDuring for every counter, by its full name.
+func (c *quiescentCluster) countAllDuring(action func()) map[string]float64 {
+	increases := make(map[string]float64)
+	addCounters := func(sign float64) {
 		for _, registry := range c.registries {
-			sum += sumCounters(c.test, registry)["tyto_journal_"+counter+"_total"]
+			for name, value := range sumCounters(c.test, registry) {
+				increases[name] += sign * value
+			}
 		}
-		return sum
 	}
-	before := sumCounter()
+	addCounters(-1)
 	action()
-	return sumCounter() - before
+	addCounters(1)
+	return increases
 }
 
 // requireIdleCost allows the heartbeats of the root shard, the pings, and one keepalive for each pair of stores.

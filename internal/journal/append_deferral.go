@@ -20,7 +20,7 @@ import (
 const (
 	// immediateFollowerCount leaves one spare, so that one slow follower delays no commit.
 	immediateFollowerCount = 5
-	// minBusyEntries is the number of commits in one tick from which a leader defers appends.
+	// minBusyEntries is the number of commits in one tick from which a leader defers appends. A long batch delay lowers it.
 	minBusyEntries = 4
 	// A commit is late after 5/4 of the mean commit latency, plus lateCommitMargin.
 	lateCommitMargin = time.Millisecond
@@ -32,10 +32,12 @@ const (
 // appendDeferral is the part of leadership that concerns deferred appends.
 type appendDeferral struct {
 	// isActive is true if some follower isDeferring.
-	isActive          bool
-	meanCommitLatency time.Duration
+	isActive                            bool
+	meanCommitLatency, minCommitLatency time.Duration
 	// hedgedIndex is the last entry that has been sent to every follower because a commit was late.
 	hedgedIndex uint64
+	// roundDeadline is not 0 while the round of the last tick waits to share the envelopes of the next entry.
+	roundDeadline clock.Instant
 }
 
 // deferringFollower is the part of follower that concerns deferred appends.
@@ -51,9 +53,54 @@ type deferringFollower struct {
 // tickAppendDeferral follows the update of recentCommit.
 func (g *group) tickAppendDeferral() {
 	l := g.leadership
-	if isBusy := l.recentCommit >= l.earlierCommit+minBusyEntries && l.earlierCommit >= l.firstIndex; isBusy || l.deferral.isActive {
-		g.sendDeferredAppends()
+	minEntryCount := uint64(max(1, min(minBusyEntries, g.getTiming().HeartbeatInterval/(3*g.getMaxBatchDelay()))))
+	isBusy := l.recentCommit >= l.earlierCommit+minEntryCount && l.earlierCommit >= l.firstIndex
+	if isBusy || l.deferral.isActive {
 		g.selectDeferringFollowers(isBusy)
+	}
+	// A lease or a waiting read needs its round at once.
+	if l.deferral.isActive && !g.grantsLeases() && !l.isRoundRequested && l.deferral.roundDeadline == 0 && g.isHeartbeatDue() {
+		l.deferral.roundDeadline = g.store.now.Add(maxCongestionDelay)
+		g.advanceAt(l.deferral.roundDeadline)
+	} else {
+		g.sendDeferredAppends()
+	}
+}
+
+// sendDeferredRound sends the deferred appends and the heartbeats that tickAppendDeferral has postponed, if any.
+func (g *group) sendDeferredRound() {
+	if deferral := &g.leadership.deferral; deferral.roundDeadline != 0 {
+		deferral.roundDeadline = 0
+		g.sendDeferredAppends()
+		g.sendRound()
+	}
+}
+
+func (g *group) advanceDeferredRound() {
+	if deadline := g.leadership.deferral.roundDeadline; g.store.now < deadline {
+		g.advanceAt(deadline)
+	} else {
+		g.sendDeferredRound()
+	}
+}
+
+// deferHeartbeatResponse reports whether it has taken response, which then shares an envelope with the acknowledgment of the
+// entries that came with heartbeat. The next tick sends it at the latest, so that a follower with a stalled disk stays live.
+func (g *group) deferHeartbeatResponse(to topology.StoreID, heartbeat, response *Message) bool {
+	queue := &g.store.logQueue
+	if !heartbeat.IsLeaseless || len(queue.records) == 0 || queue.records[len(queue.records)-1].ShardId != g.id ||
+		g.isStalled() || g.sendHeartbeatResponse != nil {
+		return false
+	}
+	g.sendHeartbeatResponse = func() { g.store.send(to, response) }
+	queue.runAfterSync(g.sendDeferredHeartbeatResponse)
+	return true
+}
+
+func (g *group) sendDeferredHeartbeatResponse() {
+	if send := g.sendHeartbeatResponse; send != nil {
+		g.sendHeartbeatResponse = nil
+		send()
 	}
 }
 
@@ -123,8 +170,9 @@ func (g *group) sendDeferredAppends() {
 
 func (d *appendDeferral) recordCommitLatency(latency time.Duration) {
 	if d.meanCommitLatency == 0 {
-		d.meanCommitLatency = latency
+		d.meanCommitLatency, d.minCommitLatency = latency, latency
 	}
+	d.minCommitLatency = min(d.minCommitLatency, latency)
 	flow.UpdateMean(&d.meanCommitLatency, min(latency, 2*d.getLateDelay()), 16)
 }
 

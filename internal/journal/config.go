@@ -71,7 +71,7 @@ type Timing struct {
 	// AbsenceTimeout is how long a recovering replica waits if exactly one voter is silent (I3). A reboot
 	// of all machines with one of them down takes this much longer. For two or more it waits without limit.
 	AbsenceTimeout time.Duration
-	// MaxBatchDelay is the longest time that a command waits for others to share its entry.
+	// MaxBatchDelay is the longest time that a command waits for others to share its entry, unless commits are queueing.
 	MaxBatchDelay time.Duration
 	// StallTimeout is the age of a disk operation at which leaders hand over.
 	StallTimeout time.Duration

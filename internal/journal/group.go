@@ -53,6 +53,8 @@ type group struct {
 	confirmedContact clock.Instant
 	// deferredResponses wait for the response of a second zone, by sender.
 	deferredResponses map[topology.StoreID]*Message
+	// sendHeartbeatResponse is not nil while the response to a heartbeat waits for the log's sync.
+	sendHeartbeatResponse func()
 	// isMarkedRestored is IsRestored of the last mark that was enqueued.
 	isMarkedRestored bool
 
@@ -174,6 +176,7 @@ func (g *group) extendDeadlines(pause time.Duration) {
 }
 
 func (g *group) tick() {
+	g.sendDeferredHeartbeatResponse()
 	g.checkDirectoryForRebuild()
 	g.enforceSupersession()
 	g.election.reduceMargin(g.store.pacing.timeoutMargin)
@@ -432,6 +435,9 @@ func (g *group) sendRaftMessage(message *raftpb.Message, cause *Message) {
 		converted.IsStalled, converted.Latencies = g.isStalled(), g.store.latencyMeter.latencies
 		g.boots.stampResponse(converted)
 		g.publishFollowedLeader(message.GetTo(), converted)
+		if g.deferHeartbeatResponse(message.GetTo(), cause, converted) {
+			return
+		}
 	}
 	if !g.deferAppend(message.GetTo(), converted, cause) {
 		g.store.send(message.GetTo(), converted)

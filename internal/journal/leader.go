@@ -179,6 +179,7 @@ func (g *group) advanceLeader() {
 	g.publishLease()
 	g.hedgeLateCommit()
 	g.proposeQueued()
+	g.advanceDeferredRound()
 	g.signalChange()
 }
 
@@ -205,7 +206,7 @@ func (g *group) tickLeader() {
 	if g.tryQuiesce(areFollowersCurrent && !hasLostEntries && !g.store.isDiskStalled) {
 		return
 	}
-	if g.isHeartbeatDue() {
+	if g.isHeartbeatDue() && l.deferral.roundDeadline == 0 {
 		g.sendRound()
 	}
 	l.quiescence.sentRound = l.sentRound

@@ -22,9 +22,13 @@ const (
 	// maxPendingEntries bounds the entries that are proposed and not yet applied.
 	maxPendingEntries = 16
 	// The time between entries is delayPerOverlap for each command that a new one finds unfinished, on average and beyond
-	// freeOverlap. One client then never waits, and a busy shard waits MaxBatchDelay (journal/decisions/small-writes.md).
+	// freeOverlap. One client then never waits, and a busy shard waits getMaxBatchDelay (journal/decisions/small-writes.md).
 	delayPerOverlap = 16 * time.Millisecond
 	freeOverlap     = 0.15
+	// An entry costs ten envelopes, which lengthen the queues that delay its commit. So the time between entries may rise to
+	// congestionDelayFactor times that queueing, up to maxCongestionDelay (journal/decisions/journal-messages.md).
+	congestionDelayFactor = 1.5
+	maxCongestionDelay    = 25 * time.Millisecond
 )
 
 // The first byte of a normal entry's data. Empty data is a new leader's first entry, or that of probeDiskDuringRangeChange.
@@ -129,7 +133,7 @@ func (g *group) proposeQueued() {
 			}
 			return
 		}
-		delay := g.getTiming().MaxBatchDelay
+		delay := g.getMaxBatchDelay()
 		if len(g.listUncommitted()) == 0 {
 			delay = min(delay, time.Duration((queue.meanOverlap-freeOverlap)*float64(delayPerOverlap)))
 		}
@@ -142,7 +146,15 @@ func (g *group) proposeQueued() {
 		queue.pending = append(queue.pending, pendingEntry{g.log.getLast().index + 1, proposals})
 		g.store.metrics.commands.Add(float64(len(proposals)))
 		g.proposeEntry(data)
+		g.sendDeferredRound()
 	}
+}
+
+// getMaxBatchDelay counts the excess of the mean commit latency over the least one as queueing. Distance alone adds no delay.
+func (g *group) getMaxBatchDelay() time.Duration {
+	deferral := &g.leadership.deferral
+	congestionDelay := time.Duration(congestionDelayFactor * float64(deferral.meanCommitLatency-deferral.minCommitLatency))
+	return max(g.getTiming().MaxBatchDelay, min(congestionDelay, maxCongestionDelay))
 }
 
 func (g *group) proposeEntry(data []byte) {

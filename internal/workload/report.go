@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -67,6 +68,7 @@ type StepReport struct {
 	LongestGapMilliseconds float64          `json:"longest_gap_ms"`
 	Gaps                   []KeyGap         `json:"gaps,omitempty"`
 	Endpoints              []EndpointReport `json:"endpoints"`
+	Clients                []ClientReport   `json:"clients"`
 	Timeline               []Sample         `json:"timeline"`
 	// Counts is nil without the metrics of any node.
 	Counts *Counts `json:"counts,omitempty"`
@@ -86,6 +88,30 @@ func newLatencyReport(h histogram) LatencyReport {
 	return LatencyReport{
 		h.counts.TotalCount(), h.getPercentile(50), h.getPercentile(90), h.getPercentile(99), h.getPercentile(99.9), h.getPercentile(100),
 	}
+}
+
+// ClientReport holds the figures of one process, which show whether its machine limited the step.
+type ClientReport struct {
+	Get         LatencyReport `json:"get"`
+	Put         LatencyReport `json:"put"`
+	Unsent      int64         `json:"unsent"`
+	Cores       float64       `json:"cores"`
+	StolenCores float64       `json:"stolen_cores"`
+}
+
+func newClientReport(m *stepMeasurement) ClientReport {
+	return ClientReport{
+		Get: newLatencyReport(m.Tally.Latencies[classGet]), Put: newLatencyReport(m.Tally.Latencies[classPut]), Unsent: m.Unsent,
+		Cores: divide(m.ClientCPUSeconds, m.Seconds), StolenCores: divide(m.ClientStolenSeconds, m.Seconds),
+	}
+}
+
+// formatClients compares the median client with the slowest one.
+func formatClients(clients []ClientReport) string {
+	sorted := slices.SortedFunc(slices.Values(clients), func(left, right ClientReport) int { return cmp.Compare(left.Get.P99, right.Get.P99) })
+	median, slowest := sorted[len(sorted)/2], sorted[len(sorted)-1]
+	return fmt.Sprintf("GET p99 ms of the median client %.1f, of the slowest %.1f (client %d, %.1f cores stolen)",
+		median.Get.P99, slowest.Get.P99, slices.Index(clients, slowest), slowest.StolenCores)
 }
 
 // EndpointReport holds what the clients of one endpoint saw.
@@ -163,6 +189,7 @@ func buildStepReport(step Step, config *Config, measurements []*stepMeasurement)
 		report.ClientCores += divide(m.ClientCPUSeconds, m.Seconds)
 		report.ServerMemoryBytes += m.ServerMemoryBytes
 		report.Unsent += m.Unsent
+		report.Clients = append(report.Clients, newClientReport(m))
 		report.Gaps = append(report.Gaps, m.Gaps...)
 		for second, sample := range m.Timeline {
 			if second == len(report.Timeline) {
@@ -248,6 +275,9 @@ func (s *StepReport) formatSummary() string {
 		s.Latencies["GET"].P99, s.Latencies["PUT"].P99, s.Latencies["LIST"].P99, s.Errors, s.WithinLimits)
 	if s.Counts != nil {
 		summary += fmt.Sprintf(", %d shards, settled: %t; %s", s.Counts.ShardCount, s.isSettled(), s.Counts.ChangeRates.format())
+	}
+	if len(s.Clients) > 1 {
+		summary += "; " + formatClients(s.Clients)
 	}
 	if s.Unsent > 0 {
 		summary += fmt.Sprintf("; unsent: %d", s.Unsent)

@@ -211,6 +211,11 @@ func TestClientsMergeResultsAndCheckEachOther(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, report.Err())
 			require.Equal(t, 3, report.Clients)
+			var getCount int64
+			for _, client := range report.Steps[0].Clients {
+				getCount += client.Get.Count
+			}
+			require.Equal(t, report.Steps[0].Latencies["GET"].Count, getCount)
 			require.Positive(t, report.CrossClientReads)
 			var actual int64
 			for _, endpoint := range report.Steps[0].Endpoints {

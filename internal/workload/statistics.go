@@ -190,6 +190,7 @@ type stepMeasurement struct {
 	Requests, BytesRead, BytesWritten int64
 	Unsent                            int64
 	ClientCPUSeconds                  float64
+	ClientStolenSeconds               float64
 	ServerCPUSeconds                  float64
 	ServerMemoryBytes                 int64
 	Timeline                          []Sample
@@ -210,6 +211,7 @@ func (r *Runner) waitForWarmup(ctx context.Context, warmup time.Duration) {
 func (r *Runner) measure(ctx context.Context, step Step) (m *stepMeasurement, err error) {
 	m = &stepMeasurement{Tally: newTally(len(r.endpoints))}
 	start, clientCPU := r.getTime(), readOwnCPUSeconds()
+	stolenCPU := readStolenCPUSeconds()
 	serverCPU, _ := r.readServerUsage()
 	// The number of iterations does not depend on the clock, because each may be a round of the client group.
 	for previous, elapsed, isRunning := start, time.Duration(0), true; isRunning && elapsed < step.Duration; {
@@ -229,6 +231,7 @@ func (r *Runner) measure(ctx context.Context, step Step) (m *stepMeasurement, er
 	}
 	m.Requests, _ = m.Tally.countRequests()
 	m.BytesRead, m.BytesWritten, m.ClientCPUSeconds = m.Tally.BytesRead, m.Tally.BytesWritten, readOwnCPUSeconds()-clientCPU
+	m.ClientStolenSeconds = readStolenCPUSeconds() - stolenCPU
 	finalCPU, memory := r.readServerUsage()
 	for pid, seconds := range finalCPU {
 		m.ServerCPUSeconds += seconds - serverCPU[pid]
@@ -241,6 +244,16 @@ func readOwnCPUSeconds() float64 {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+}
+
+// readStolenCPUSeconds returns the CPU time that the hypervisor has withheld from this machine, or 0 without /proc/stat.
+func readStolenCPUSeconds() float64 {
+	system, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, _ := system.Stat() // It is zero after an error.
+	return stat.CPUTotal.Steal
 }
 
 // readServerUsage skips processes that have exited. Only client 0 reports, so none is counted twice.

@@ -29,8 +29,8 @@ import (
 )
 
 const (
-	nodesPerZone = 3
-	disksPerNode = 2
+	defaultZoneSize = 3
+	disksPerNode    = 2
 )
 
 // Cluster has the nodes a1 to c3, whose names are also their addresses.
@@ -94,7 +94,10 @@ func NewObject(size int) *Object {
 }
 
 // Start returns a running cluster, which stops when the test ends.
-func Start(t testing.TB) *Cluster {
+func Start(t testing.TB) *Cluster { return StartWithZoneSize(t, defaultZoneSize) }
+
+// StartWithZoneSize is Start with nodesPerZone nodes in each zone.
+func StartWithZoneSize(t testing.TB, nodesPerZone int) *Cluster {
 	c := &Cluster{Network: rpc.NewMemoryNetwork(), Table: &Table{}, t: t, clusterMap: &topology.Map{Version: 1, Epoch: 1}}
 	for index := range topology.ZoneCount * nodesPerZone {
 		zone := string(rune('a' + index/nodesPerZone))
@@ -142,6 +145,7 @@ func (c *Cluster) SetDiskState(state topology.DiskState, ids ...topology.DiskID)
 
 // GetZone returns the nodes of the zone "a", "b" or "c".
 func (c *Cluster) GetZone(zone string) []*Node {
+	nodesPerZone := len(c.Nodes) / topology.ZoneCount
 	return c.Nodes[int(zone[0]-'a')*nodesPerZone:][:nodesPerZone]
 }
 

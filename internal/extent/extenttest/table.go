@@ -14,6 +14,8 @@ type Table struct {
 	IsUnavailable atomic.Bool
 	// FailsLookups makes GetExtent return extent.ErrUnavailable at once.
 	FailsLookups atomic.Bool
+	// CreatedCount counts the calls of CreateExtent.
+	CreatedCount atomic.Int64
 
 	mutex sync.Mutex
 	rows  map[extent.ID]*extent.Row
@@ -34,6 +36,7 @@ func (t *Table) run(ctx context.Context, operation func() error) error {
 
 // CreateExtent implements extent.Table.
 func (t *Table) CreateExtent(ctx context.Context, row *extent.Row) error {
+	t.CreatedCount.Add(1)
 	return t.run(ctx, func() error {
 		if t.rows[extent.ID(row.Id)] != nil {
 			return extent.ErrExists

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,6 +25,7 @@ import (
 
 var (
 	modelDuration = flag.Duration("model-duration", 0, "virtual time that each case of TestLatencyModel measures; 0 skips it")
+	modelZoneSize = flag.Int("model-zone-size", 3, "nodes in each zone of TestLatencyModel")
 	modelSeed     = flag.Uint64("model-seed", 1, "seed of the delays and arrivals of TestLatencyModel")
 )
 
@@ -37,19 +39,33 @@ type networkModel struct {
 	sigma  float64
 	// hasStalls delays the responses of one write replica for 20 ms of every 100.
 	hasStalls bool
+	// maxPacing bounds a uniform delay that is added in each direction.
+	maxPacing time.Duration
+	// slowFactor, unless it is 0, multiplies the log-normal delays of every tenth node.
+	slowFactor float64
+}
+
+func (m networkModel) drawDelay(random *rand.Rand, nodeIndex int) time.Duration {
+	delay := float64(m.median) * math.Exp(m.sigma*random.NormFloat64())
+	if m.slowFactor > 0 && nodeIndex%10 == 5 {
+		delay *= m.slowFactor
+	}
+	if m.maxPacing > 0 {
+		delay += random.Float64() * float64(m.maxPacing)
+	}
+	return time.Duration(delay)
 }
 
 // varyDelays draws a delay for each direction of each link every 10 ms, until ctx ends.
 func (m networkModel) varyDelays(ctx context.Context, cluster *extenttest.Cluster, stalled *extenttest.Node) {
 	random, gateway := rand.New(rand.NewPCG(*modelSeed, 1)), cluster.Nodes[0]
 	for step := 0; clock.Sleep(ctx, 10*time.Millisecond); step++ {
-		for _, node := range cluster.Nodes[1:] {
-			drawDelay := func() time.Duration { return time.Duration(float64(m.median) * math.Exp(m.sigma*random.NormFloat64())) }
-			responseDelay := drawDelay()
+		for index, node := range cluster.Nodes[1:] {
+			responseDelay := m.drawDelay(random, index)
 			if node == stalled && step%10 < 2 {
 				responseDelay += time.Duration(2-step%10) * 10 * time.Millisecond
 			}
-			cluster.Network.SetConditions(gateway.Name, node.Name, rpc.Conditions{Delay: drawDelay()})
+			cluster.Network.SetConditions(gateway.Name, node.Name, rpc.Conditions{Delay: m.drawDelay(random, index)})
 			cluster.Network.SetConditions(node.Name, gateway.Name, rpc.Conditions{Delay: responseDelay})
 		}
 	}
@@ -71,6 +87,15 @@ func (r *loadResult) countExtents() int {
 		ids[object.GetExtent()] = true
 	}
 	return len(ids)
+}
+
+func (r *loadResult) countRemoteFifthCopies(gateway *extenttest.Node) (count int) {
+	for _, object := range r.objects {
+		if gateway.Disks[object.Segments[0].Disks[extent.Replicated.WriteCopyCount]] == nil {
+			count++
+		}
+	}
+	return count
 }
 
 // writeAndCommit returns after commitDuration, with the latency of the append.
@@ -123,14 +148,19 @@ func TestLatencyModel(t *testing.T) {
 		t.Skip("needs -model-duration")
 	}
 	for _, network := range []networkModel{
-		{"local", 200 * time.Microsecond, 0.5, false}, {"stalls", 200 * time.Microsecond, 0.5, true},
-		{"quiet", 1300 * time.Microsecond, 0.8, false}, {"loaded", 2200 * time.Microsecond, 1.03, false},
+		{name: "local", median: 200 * time.Microsecond, sigma: 0.5},
+		{name: "stalls", median: 200 * time.Microsecond, sigma: 0.5, hasStalls: true},
+		{name: "quiet", median: 1300 * time.Microsecond, sigma: 0.8},
+		{name: "loaded", median: 2200 * time.Microsecond, sigma: 1.03},
+		{name: "stolen", median: 2200 * time.Microsecond, sigma: 0.8, slowFactor: 4},
+		{name: "paced", median: 6 * time.Millisecond, sigma: 0.7, slowFactor: 4, maxPacing: 25 * time.Millisecond},
 	} {
 		for _, rate := range []float64{83, 190, 330} {
 			t.Run(fmt.Sprint(network.name, "/", rate), func(t *testing.T) {
 				t.Parallel()
-				extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
-					measureLatency(t, cluster, gateway, network, rate)
+				synctest.Test(t, func(t *testing.T) {
+					cluster := extenttest.StartWithZoneSize(t, *modelZoneSize)
+					measureLatency(t, cluster, cluster.Nodes[0], network, rate)
 				})
 			})
 		}
@@ -159,9 +189,13 @@ func measureLatency(t *testing.T, cluster *extenttest.Cluster, gateway *extentte
 		return getCounter(t, registry, "written_batches") + getCounter(t, registry, "write_failovers")
 	}
 	earlierAppends, earlierDuplicates := countAppends(), getCounter(t, registry, "duplicate_frames")
+	earlierCreatedCount := cluster.Table.CreatedCount.Load()
 	result := runOpenLoop(t, gateway, rate, duration)
 	writeCount := float64(len(result.objects))
-	t.Logf("%s %.0f/s: p50 %.1f ms, p99 %.1f ms, %.2f appends and %.3f duplicates per write, %d extents", network.name, rate,
+	t.Logf("%s %.0f/s: p50 %.1f ms, p99 %.1f ms, %.2f appends and %.3f duplicates per write, %d extents of %d created, "+
+		"%.0f%% remote fifth copies, %.0f four-copy writes", network.name, rate,
 		result.getPercentile(50).Seconds()*1000, result.getPercentile(99).Seconds()*1000,
-		(countAppends()-earlierAppends)/writeCount, (getCounter(t, registry, "duplicate_frames")-earlierDuplicates)/writeCount, result.countExtents())
+		(countAppends()-earlierAppends)/writeCount, (getCounter(t, registry, "duplicate_frames")-earlierDuplicates)/writeCount, result.countExtents(),
+		cluster.Table.CreatedCount.Load()-earlierCreatedCount, 100*float64(result.countRemoteFifthCopies(gateway))/writeCount,
+		getCounter(t, registry, "four_copy_writes"))
 }

@@ -238,8 +238,10 @@ type CommitResponse struct {
 	RevocationFloor uint64 `protobuf:"varint,15,opt,name=revocation_floor,json=revocationFloor,proto3" json:"revocation_floor,omitempty"`
 	// The writes a second to the shards of the leader's node, or 0 if gateways should not forward bodies to it.
 	InvitedWriteRate uint32 `protobuf:"varint,30,opt,name=invited_write_rate,json=invitedWriteRate,proto3" json:"invited_write_rate,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The leader's node is below its limits for bodies, so a gateway that lacks CPU time may forward them without an invitation.
+	AcceptsBodies bool `protobuf:"varint,31,opt,name=accepts_bodies,json=acceptsBodies,proto3" json:"accepts_bodies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
@@ -319,6 +321,13 @@ func (x *CommitResponse) GetInvitedWriteRate() uint32 {
 		return x.InvitedWriteRate
 	}
 	return 0
+}
+
+func (x *CommitResponse) GetAcceptsBodies() bool {
+	if x != nil {
+		return x.AcceptsBodies
+	}
+	return false
 }
 
 // ShardRebuilds is a journal.RebuildSet.
@@ -929,7 +938,7 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12#\n" +
 	"\rrebuilds_hash\x18\x02 \x01(\x06R\frebuildsHash\x12!\n" +
-	"\fhistory_hash\x18\x03 \x01(\x06R\vhistoryHash\"\xcf\x02\n" +
+	"\fhistory_hash\x18\x03 \x01(\x06R\vhistoryHash\"\xf6\x02\n" +
 	"\x0eCommitResponse\x121\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x15.tyto.metadata.StatusR\bstatuses\x12/\n" +
 	"\x04hint\x18\x02 \x01(\v2\x1b.tyto.metadata.routing.HintR\x04hint\x12#\n" +
@@ -938,7 +947,8 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	" \x03(\x03R\vstoredTimes\x128\n" +
 	"\brebuilds\x18\v \x01(\v2\x1c.tyto.metadata.ShardRebuildsR\brebuilds\x12)\n" +
 	"\x10revocation_floor\x18\x0f \x01(\x04R\x0frevocationFloor\x12,\n" +
-	"\x12invited_write_rate\x18\x1e \x01(\rR\x10invitedWriteRate\"D\n" +
+	"\x12invited_write_rate\x18\x1e \x01(\rR\x10invitedWriteRate\x12%\n" +
+	"\x0eaccepts_bodies\x18\x1f \x01(\bR\racceptsBodies\"D\n" +
 	"\rShardRebuilds\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12!\n" +
 	"\fhistory_hash\x18\x02 \x01(\x06R\vhistoryHash\"\xb6\x06\n" +

@@ -54,6 +54,7 @@ func (m *CommitResponse) CloneVT() *CommitResponse {
 	r.Rebuilds = m.Rebuilds.CloneVT()
 	r.RevocationFloor = m.RevocationFloor
 	r.InvitedWriteRate = m.InvitedWriteRate
+	r.AcceptsBodies = m.AcceptsBodies
 	if rhs := m.Statuses; rhs != nil {
 		tmpContainer := make([]Status, len(rhs))
 		copy(tmpContainer, rhs)
@@ -404,6 +405,9 @@ func (this *CommitResponse) EqualVT(that *CommitResponse) bool {
 		return false
 	}
 	if this.InvitedWriteRate != that.InvitedWriteRate {
+		return false
+	}
+	if this.AcceptsBodies != that.AcceptsBodies {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -839,6 +843,18 @@ func (m *CommitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsBodies {
+		i--
+		if m.AcceptsBodies {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.InvitedWriteRate != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InvitedWriteRate))
@@ -1619,6 +1635,9 @@ func (m *CommitResponse) SizeVT() (n int) {
 	if m.InvitedWriteRate != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InvitedWriteRate))
 	}
+	if m.AcceptsBodies {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2300,6 +2319,26 @@ func (m *CommitResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsBodies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsBodies = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4727,6 +4766,26 @@ func (m *CommitResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsBodies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsBodies = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,6 +20,7 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	metadataserver "github.com/tyto-store/tyto/internal/metadata/server"
 	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // forwardingFixture has a leader that invites bodies, and gateways that forward their next ones.
@@ -42,6 +43,9 @@ func runWithForwarding(t *testing.T, test func(*forwardingFixture)) {
 		f.writerHost = host.Name
 		t.Cleanup(f.leaderWriter.Close)
 		f.cluster.GetServer(f.leader).ServeBodies(metadataserver.BodyConfig{Writer: f.leaderWriter})
+		if f.leader == f.cluster.Nodes[0] {
+			f.cluster.GatewayNodeIndex = 1
+		}
 		for range 4 {
 			f.gateways = append(f.gateways, f.addGateway())
 		}
@@ -128,6 +132,49 @@ func TestLeaderWithSlowAppendsInvitesNoBodies(t *testing.T) {
 		earlierFrames := f.getLeaderCounter("written_frames")
 		f.putFromAllGateways("second", 20)
 		require.Equal(f, earlierFrames, f.getLeaderCounter("written_frames"))
+	})
+}
+
+func (f *forwardingFixture) setStolenPercents(gatewayPercent, leaderPercent uint32) {
+	for _, gateway := range f.gateways {
+		percents := map[uint32]uint32{gateway.host.View.SelfID(): gatewayPercent, f.leader.ID: leaderPercent}
+		gateway.host.View.SetLiveness(&topology.Liveness{StolenCpuPercents: percents})
+	}
+}
+
+func TestNodeWithLessStolenCPUStoresTheBody(t *testing.T) {
+	runWithForwarding(t, func(f *forwardingFixture) {
+		f.setStolenPercents(0, 25)
+		earlierFrames := f.getLeaderCounter("written_frames")
+		f.putFromAllGateways("invited", 20)
+		require.Equal(f, earlierFrames, f.getLeaderCounter("written_frames"))
+
+		f.setStolenPercents(45, 20)
+		time.Sleep(10 * time.Second) // The leader's rate falls below that for an invitation.
+		for index := range 20 {
+			require.NoError(f, f.createKey(background, fmt.Sprint("uninvited", index)))
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.GreaterOrEqual(f, f.getLeaderCounter("written_frames"), earlierFrames+20)
+	})
+}
+
+func TestStarvedGatewayForwardsFewBodiesToALeaderThatRefusesThem(t *testing.T) {
+	runWithForwarding(t, func(f *forwardingFixture) {
+		f.setStolenPercents(50, 0)
+		f.cluster.Network.SetPaused(f.writerHost, true)
+		defer f.cluster.Network.Heal()
+		const writeCount = 80
+		delayedCount := 0
+		for index := range writeCount {
+			startedAt := time.Now()
+			require.NoError(f, f.createKey(background, fmt.Sprint("key", index)))
+			if time.Since(startedAt) >= metadata.BodyAppendTimeout {
+				delayedCount++
+			}
+		}
+		require.Positive(f, delayedCount)
+		require.LessOrEqual(f, delayedCount, writeCount/4)
 	})
 }
 

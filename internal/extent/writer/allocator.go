@@ -139,7 +139,7 @@ func (a *allocator) getPenalty(row *extent.Row, mayUseReserve bool) int {
 			return penaltyUnusable
 		case value == health.Full:
 			penalty += penaltyFullDisk
-		case value == health.Slow, node.Draining:
+		case value == health.Slow, node.Draining, a.isStarved(snapshot, node, minStolenShareToLeave):
 			penalty += penaltySlowDisk
 		}
 		if node == previous {
@@ -154,7 +154,8 @@ func (a *allocator) getPenalty(row *extent.Row, mayUseReserve bool) int {
 		}
 		previous = node
 	}
-	if asyncReplica, _ := snapshot.FindDisk(getAsyncDisk(row)); a.getCondition(asyncReplica, now) != health.Healthy {
+	asyncReplica, asyncNode := snapshot.FindDisk(getAsyncDisk(row))
+	if a.getCondition(asyncReplica, now) != health.Healthy || a.isStarved(snapshot, asyncNode, minStolenShareToLeave) {
 		penalty += penaltyNoAsyncReplica
 	}
 	return penalty
@@ -297,7 +298,11 @@ func (a *allocator) planRow(snapshot *topology.Snapshot, zones [2]string, peers 
 			if value == health.Down || value >= health.Full && !rules.mayUseReserve {
 				return -1
 			}
-			return int(value)<<20 + nodeUses[node]<<10 + diskUses[disk.Id]
+			cost := int(value)<<20 + nodeUses[node]<<10 + diskUses[disk.Id]
+			if a.isStarved(snapshot, node, minStolenShareToAvoid) {
+				cost += 1 << 19
+			}
+			return cost
 		}, rules.allowSharedNode)
 		if disks == nil {
 			return nil
@@ -311,8 +316,11 @@ func (a *allocator) planRow(snapshot *topology.Snapshot, zones [2]string, peers 
 		if disk.State == topology.DiskState_DISK_STATE_FULL && !rules.mayUseReserve {
 			return -1
 		}
-		cost := 2 * int(a.getCondition(disk, now))
+		cost := 3 * int(a.getCondition(disk, now))
 		if node.Id != self.GetId() || snapshot.IsLowOnSpace(disk) {
+			cost++
+		}
+		if a.isStarved(snapshot, node, minStolenShareToAvoid) {
 			cost++
 		}
 		return cost

@@ -21,12 +21,15 @@ import (
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
 	"github.com/tyto-store/tyto/internal/extent/writer"
 	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 var (
 	modelDuration = flag.Duration("model-duration", 0, "virtual time that each case of TestLatencyModel measures; 0 skips it")
 	modelZoneSize = flag.Int("model-zone-size", 3, "nodes in each zone of TestLatencyModel")
 	modelSeed     = flag.Uint64("model-seed", 1, "seed of the delays and arrivals of TestLatencyModel")
+
+	modelReportsStolenCPU = flag.Bool("model-reports-stolen-cpu", true, "whether the gateway of TestLatencyModel is told which nodes are slow")
 )
 
 // commitDuration stands for the time from the end of an append until its record is committed.
@@ -45,9 +48,11 @@ type networkModel struct {
 	slowFactor float64
 }
 
+func (m networkModel) isSlow(nodeIndex int) bool { return m.slowFactor > 0 && nodeIndex%10 == 5 }
+
 func (m networkModel) drawDelay(random *rand.Rand, nodeIndex int) time.Duration {
 	delay := float64(m.median) * math.Exp(m.sigma*random.NormFloat64())
-	if m.slowFactor > 0 && nodeIndex%10 == 5 {
+	if m.isSlow(nodeIndex) {
 		delay *= m.slowFactor
 	}
 	if m.maxPacing > 0 {
@@ -172,6 +177,15 @@ func measureLatency(t *testing.T, cluster *extenttest.Cluster, gateway *extentte
 		for _, device := range node.Disks {
 			device.SetDelay(400 * time.Microsecond) // For the write, and again for the sync.
 		}
+	}
+	if *modelReportsStolenCPU {
+		percents := make(map[uint32]uint32)
+		for index, node := range cluster.Nodes[1:] {
+			if network.isSlow(index) {
+				percents[node.View.SelfID()] = 50
+			}
+		}
+		gateway.View.SetLiveness(&topology.Liveness{StolenCpuPercents: percents})
 	}
 	registry := prometheus.NewRegistry()
 	gateway.StartWriter(writer.Config{Registerer: registry})

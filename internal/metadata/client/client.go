@@ -67,6 +67,8 @@ type Client struct {
 	// smallWriteRate and smallWriteLatency describe the writes of ShouldForwardBody.
 	smallWriteRate    flow.RateMeter
 	smallWriteLatency flow.MovingMean
+	// refusalScore rises by refusalCost with each forwarded body that the gateway must store itself, and falls by 1 with each small write.
+	refusalScore atomic.Int32
 }
 
 // New returns a client that routes by the shard directory of config.View.

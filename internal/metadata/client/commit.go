@@ -24,8 +24,9 @@ type routeState struct {
 	sessions session.Pool
 	// history is nil until a leader has refused another one.
 	history atomic.Pointer[shardHistory]
-	// leaderWriteRate is the last CommitResponse.invited_write_rate.
+	// leaderWriteRate and acceptsBodies are invited_write_rate and accepts_bodies of the last CommitResponse.
 	leaderWriteRate atomic.Uint32
+	acceptsBodies   atomic.Bool
 	// mutex guards queue.
 	mutex sync.Mutex
 	queue *commitQueue
@@ -260,7 +261,7 @@ func (c *Client) getStatuses(route *routing.Route, response *metadata.CommitResp
 	}
 	c.router.Observe(response.Hint)
 	c.view.ObserveRevocationFloor(response.RevocationFloor)
-	getRouteState(route).leaderWriteRate.Store(response.InvitedWriteRate)
+	getRouteState(route).setInvitation(response.InvitedWriteRate, response.AcceptsBodies)
 	if response.Rebuilds != nil {
 		getRouteState(route).history.Store(c.rebuilds.addHistory(response.Rebuilds))
 	}

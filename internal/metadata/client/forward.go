@@ -22,6 +22,14 @@ const (
 	// A gateway forwards nothing while its small writes take longer than maxMeanWriteLatency. In an overload most
 	// bodies would time out and be written twice.
 	maxMeanWriteLatency = forwardTimeout / 2
+
+	// If the stolen shares of CPU time of a gateway and a leader differ by minStolenShareDifference, the one with the lower
+	// share stores the body, whatever the rates (journal/decisions/writes-and-stolen-cpu.md).
+	minStolenShareDifference = 0.225
+	// A gateway forwards for that reason only below maxRefusalScore. So in an overload, leaders refuse at most one of its
+	// bodies in refusalCost.
+	refusalCost     = 8
+	maxRefusalScore = 8 * refusalCost
 )
 
 // Body is the bytes of an object's only part, which are not stored yet. The first attempt of the commit may send them
@@ -35,14 +43,31 @@ type Body struct {
 	isForwarded, isStored bool
 }
 
-// ShouldForwardBody counts a small write of the gateway, and reports whether the leader of key would batch it better.
+// ShouldForwardBody counts a small write of the gateway, and reports whether the leader of key would batch it better,
+// or has more CPU time for it.
 func (c *Client) ShouldForwardBody(bucket *metadata.Bucket, key string, size int) bool {
 	ownRate := c.smallWriteRate.AddEvents(1, time.Now())
-	if size > metadata.MaxForwardedBodySize || c.smallWriteLatency.Get() > maxMeanWriteLatency || !c.view.Snapshot().Supports(topology.FeatureForwardedBodies) {
+	if c.refusalScore.Load() > 0 {
+		c.refusalScore.Add(-1)
+	}
+	if size > metadata.MaxForwardedBodySize || !c.view.Snapshot().Supports(topology.FeatureForwardedBodies) {
 		return false
 	}
 	leader := c.router.Find(keys.EncodeObject(bucket.Id, key))
-	return !leader.IsForwarded() && float64(getRouteState(leader.Route).leaderWriteRate.Load()) >= minRateRatio*ownRate
+	state := getRouteState(leader.Route)
+	shareDifference := c.view.GetStolenCPUShare(c.view.SelfID()) - c.view.GetStolenCPUShare(leader.Node)
+	switch {
+	case leader.IsForwarded(), shareDifference <= -minStolenShareDifference:
+		return false
+	case shareDifference >= minStolenShareDifference && state.acceptsBodies.Load() && c.refusalScore.Load() < maxRefusalScore:
+		return true
+	}
+	return c.smallWriteLatency.Get() <= maxMeanWriteLatency && float64(state.leaderWriteRate.Load()) >= minRateRatio*ownRate
+}
+
+func (s *routeState) setInvitation(leaderWriteRate uint32, acceptsBodies bool) {
+	s.leaderWriteRate.Store(leaderWriteRate)
+	s.acceptsBodies.Store(acceptsBodies)
 }
 
 // FinishSmallWrite follows the commit of each write that ShouldForwardBody has counted at startedAt.
@@ -59,7 +84,10 @@ func (c *Client) resolveBody(ctx context.Context, leader *routing.Leader, w *wri
 		if c.forwardBody(ctx, leader, w, body); w.statuses[0] != metadata.Status_STATUS_SESSION_EXPIRED && !w.statuses[0].NeedsOtherLeader() {
 			return nil
 		}
-		getRouteState(leader.Route).leaderWriteRate.Store(0)
+		getRouteState(leader.Route).setInvitation(0, false)
+		if c.refusalScore.Load() < 2*maxRefusalScore {
+			c.refusalScore.Add(refusalCost)
+		}
 		if failpoint.IsEnabled("renumber-forwarded-write") {
 			c.renewSession(w)
 		}

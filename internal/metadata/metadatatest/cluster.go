@@ -30,6 +30,9 @@ type Config struct {
 // Cluster is used by one goroutine. It stops when the test ends.
 type Cluster struct {
 	*journaltest.Cluster
+	// GatewayNodeIndex selects the element of Nodes whose ID the views of new gateways have.
+	GatewayNodeIndex int
+
 	test         testing.TB
 	config       Config
 	servers      map[*journaltest.Node]*metadataserver.Server
@@ -71,10 +74,11 @@ func Start(test testing.TB, config Config) *Cluster {
 // GetServer returns the server of the latest start of node.
 func (c *Cluster) GetServer(node *journaltest.Node) *metadataserver.Server { return c.servers[node] }
 
-// AddGateway starts a gateway, whose view has the node ID of the first node and the initial map.
+// AddGateway starts a gateway, whose view has the initial map.
 func (c *Cluster) AddGateway() *Gateway {
 	c.gatewayCount++
-	gateway := &Gateway{Name: fmt.Sprint("gateway", c.gatewayCount), View: topology.NewView(c.Nodes[0].ID, c.Map), Clock: clock.NewSimulated()}
+	view := topology.NewView(c.Nodes[c.GatewayNodeIndex].ID, c.Map)
+	gateway := &Gateway{Name: fmt.Sprint("gateway", c.gatewayCount), View: view, Clock: clock.NewSimulated()}
 	gateway.Transport = c.NewTransport(gateway.Name)
 	config := metadataclient.Config{Transport: gateway.Transport, View: gateway.View, Clock: gateway.Clock, Coherence: c.config.Coherence}
 	if c.config.ConfigureClient != nil {

@@ -102,19 +102,20 @@ func (a *bodyAppender) close() {
 	}
 }
 
-// countWrites returns CommitResponse.invited_write_rate. It accepts nil.
-func (a *bodyAppender) countWrites(writeCount int) uint32 {
+// countWrites returns CommitResponse.invited_write_rate and accepts_bodies. It accepts nil.
+func (a *bodyAppender) countWrites(writeCount int) (invitedRate uint32, acceptsBodies bool) {
 	if a == nil {
-		return 0
+		return 0, false
 	} else if a.config.IgnoresRates {
-		return math.MaxUint32
+		return math.MaxUint32, true
 	}
 	now := time.Now()
 	rate, pausedUntil := a.writeRate.AddEvents(writeCount, now), a.pausedUntil.Load()
-	if rate < minInvitedRate || rate > maxInvitedRate || a.byteRate.AddEvents(0, now) > maxInvitedByteRate || pausedUntil != nil && now.Before(*pausedUntil) {
-		return 0
+	acceptsBodies = rate <= maxInvitedRate && a.byteRate.AddEvents(0, now) <= maxInvitedByteRate
+	if !acceptsBodies || rate < minInvitedRate || pausedUntil != nil && now.Before(*pausedUntil) {
+		return 0, acceptsBodies
 	}
-	return uint32(rate)
+	return uint32(rate), true
 }
 
 func decodeBodyCommit(request *metadata.BodyCommitRequest) (*pendingBody, error) {

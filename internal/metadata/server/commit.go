@@ -21,7 +21,7 @@ func (s *Server) serveCommit(_ rpc.Peer, request *metadata.CommitRequest, reply 
 	firstKey, commandCount := summary.FirstKey, summary.CommandCount
 	s.batchCount.Inc()
 	s.commandCount.Add(float64(commandCount))
-	invitedRate := s.appender.Load().countWrites(len(summary.KeyHashes))
+	invitedRate, acceptsBodies := s.appender.Load().countWrites(len(summary.KeyHashes))
 	var leaderRebuilds *metadata.ShardRebuilds
 	finish := func(result any, err error) {
 		response, _ := result.(*metadata.CommitResponse)
@@ -31,7 +31,7 @@ func (s *Server) serveCommit(_ rpc.Peer, request *metadata.CommitRequest, reply 
 		if slices.ContainsFunc(response.Statuses, metadata.Status.NeedsOtherLeader) {
 			response.Hint = s.getHint(firstKey)
 		} else {
-			response.InvitedWriteRate = invitedRate
+			response.InvitedWriteRate, response.AcceptsBodies = invitedRate, acceptsBodies
 		}
 		reply(response, nil)
 	}

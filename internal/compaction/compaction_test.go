@@ -120,9 +120,7 @@ func TestExtentDeletedDuringAPassIsNotEvacuatedAgain(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		row, service := f.extents.GetRow(f.fillExtent(20)), NewService(f.getConfig(0))
 		require.NoError(t, service.deleteExtent(row, 0))
-		deadShare, err := service.estimateDeadShare(row)
-		require.NoError(t, err)
-		require.Zero(t, deadShare)
+		require.Equal(t, map[extent.ID]float64{extent.ID(row.Id): 0}, service.estimateDeadShares([]*extent.Row{row}))
 	})
 }
 

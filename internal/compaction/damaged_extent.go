@@ -35,7 +35,7 @@ func (s *Service) evacuateDamagedExtent(ctx context.Context, row *extent.Row) er
 	id, disks := extent.ID(row.Id), s.extents.SortByDistance(s.config.View.SelfID(), s.listReachableDisks(row))
 	var damageEnd uint64
 	var readError, guardError error
-	err := batchFrames(func(visit func(*extent.Frame) error) (err error) {
+	err := batchFrames(1, func(visit func(*extent.Frame) error) (err error) {
 		damageEnd, err = s.extents.ScanOwners(ctx, row.GetLayout(), id, disks, 0, row.Length, visit)
 		return err
 	}, func(frames []*extent.Frame) error {

@@ -132,3 +132,20 @@ func TestExtentKeepsItsPriorityAfterAFailedMeasurement(t *testing.T) {
 		require.Equal(t, []extent.ID{4, 1, 2, 4}, ids)
 	})
 }
+
+func TestUnchangedEstimateIsRepeatedAtDoublingIntervalsUpToTheLimit(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const maxReuseTime, changeSecond = 8 * time.Second, 20
+		table := garbageTable{entries: make(map[extent.ID]garbageEntry)}
+		var sampledSeconds []int
+		for second := range 30 {
+			if _, isReusable := table.findReusableEstimate(1, maxReuseTime); !isReusable {
+				table.recordSampling(1, float64(second/changeSecond))
+				sampledSeconds = append(sampledSeconds, second)
+			}
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, []int{0, 1, 2, 4, 8, 16, 24, 25, 26, 28}, sampledSeconds)
+	})
+}

@@ -57,7 +57,7 @@ func (s *Service) runEvacuation(ctx context.Context, request *EvacuateRequest) e
 func (s *Service) evacuateExtent(ctx context.Context, row *extent.Row) error {
 	var guardError error
 	isMarked := make(map[uint64]bool)
-	err := batchFrames(
+	err := batchFrames(1,
 		func(visit func(*extent.Frame) error) error { return s.extents.ScanFrames(ctx, row, visit) },
 		func(frames []*extent.Frame) error {
 			s.metrics.scannedBytes.Add(float64(countPayloadBytes(frames)))
@@ -79,13 +79,13 @@ func (s *Service) evacuateExtent(ctx context.Context, row *extent.Row) error {
 	return cmp.Or(err, guardError)
 }
 
-// batchFrames passes the frames that scan visits to process, in batches of bounded size.
-func batchFrames(scan func(visit func(*extent.Frame) error) error, process func([]*extent.Frame) error) error {
+// batchFrames passes the frames that scan visits to process, in batches of sizeFactor times maxBatchBytes or maxBatchFrames.
+func batchFrames(sizeFactor int, scan func(visit func(*extent.Frame) error) error, process func([]*extent.Frame) error) error {
 	var frames []*extent.Frame
 	batchBytes := 0
 	err := scan(func(frame *extent.Frame) error {
 		frames, batchBytes = append(frames, frame), batchBytes+int(frame.Length)
-		if batchBytes < maxBatchBytes && len(frames) < maxBatchFrames {
+		if batchBytes < sizeFactor*maxBatchBytes && len(frames) < sizeFactor*maxBatchFrames {
 			return nil
 		}
 		batch := frames

@@ -90,8 +90,7 @@ func TestWithoutEncodingOnlyEvacuationsThatFreeSpaceStart(t *testing.T) {
 				services := f.newServices()
 				services[0].beginColdPass(false)
 				for index, expected := range []bool{false, false, true} {
-					next, err := services[0].examineExtent(0, f.extents.GetRow(ids[index]))
-					require.NoError(t, err)
+					next := f.findCandidate(services[0], f.extents.GetRow(ids[index]))
 					require.Equal(t, expected, next != nil, "extent %d", index)
 				}
 			})

@@ -173,6 +173,17 @@ func (f *fixture) startCompaction() {
 	f.t.Cleanup(f.stopCompaction)
 }
 
+// findCandidate examines row as a pass does, and returns nil if it does not qualify.
+func (f *fixture) findCandidate(service *Service, row *extent.Row) (found *candidate) {
+	batch := service.newExaminationBatch(0, func(next *candidate) error {
+		found = next
+		return nil
+	})
+	require.NoError(f.t, batch.addRow(row))
+	require.NoError(f.t, batch.flushRows())
+	return found
+}
+
 // pauseAt blocks the first goroutine that reaches step until resume is called or its context ends.
 func (f *fixture) pauseAt(step string) (waitForPause, resume func()) {
 	var isPaused atomic.Bool

@@ -22,6 +22,9 @@ const (
 	// minRoutineIntervals is the least time between two such measurements of an extent, as a multiple of Config.Interval.
 	minRoutineIntervals = 3
 
+	// measurementBatchFactor multiplies the size of a batch of frames without payloads, so that each shard gets more in one request.
+	measurementBatchFactor = 16
+
 	maxMeasurementRetryDelay = 24 * time.Hour
 )
 
@@ -31,6 +34,8 @@ var errPartialMeasurement = errors.New("no replica that was read verifies the he
 type garbageEntry struct {
 	estimate    float64
 	estimatedAt time.Time
+	// sampledAt is the last lookup of the sample, and changedAt the first one that gave estimate.
+	sampledAt, changedAt time.Time
 	// measuredShare is the result of the last measurement, and estimateAtMeasurement the estimate before it.
 	measuredShare, estimateAtMeasurement float64
 	measuredAt                           time.Time
@@ -187,7 +192,7 @@ func (s *Service) measureDeadShare(id extent.ID) (deadShare float64, costBytes i
 	}
 	var liveBytes, totalBytes int
 	var damageEnd uint64
-	err = batchFrames(func(visit func(*extent.Frame) error) (err error) {
+	err = batchFrames(measurementBatchFactor, func(visit func(*extent.Frame) error) (err error) {
 		damageEnd, err = s.extents.ScanOwners(ctx, row.GetLayout(), id, s.extents.SortByDistance(s.config.View.SelfID(), disks), 0, row.Length, visit)
 		return err
 	}, func(frames []*extent.Frame) error {

@@ -22,8 +22,6 @@ const (
 	minDeadShare         = 0.6
 	minDeadShareWhenFull = 0.2
 
-	// maxEstimatesPerSecond bounds the idle cost of a node. Each estimate looks up at most 48 keys.
-	maxEstimatesPerSecond   = 50
 	maxRequestedEvacuations = 8
 	evacuationTimeout       = 15 * time.Minute
 )
@@ -42,7 +40,25 @@ func (s *Service) runPass() {
 	isUnchecked := s.config.GetLossState(s.ctx) == references.LossUnchecked
 	s.beginColdPass(isUnchecked)
 	defer s.finishColdPass()
+	startOrDefer := func(next *candidate) (err error) {
+		if next == nil {
+			return nil
+		}
+		// The worker would refuse the deletion, so only a rewrite or the repair of a lost move is worth an evacuation.
+		row := next.row
+		if (isUnchecked || s.isHeld(row) && !next.isRewrite) && row.Length > 0 && !s.garbage.hasLostMove(extent.ID(row.Id)) {
+			return nil
+		}
+		if s.fitsShare(*next, false) {
+			return s.startReclamation(*next)
+		}
+		if deferred = append(deferred, *next); len(deferred) == maxDeferredCandidates {
+			err, deferred = s.startDeferred(deferred), nil
+		}
+		return err
+	}
 	for _, shard := range metadata.GetLedExtentShards(s.config.GetStore()) {
+		batch := s.newExaminationBatch(shard.Id, startOrDefer)
 		err := s.config.Metadata.ScanExtents(s.ctx, shard, func(row *extent.Row) error {
 			if row.CheckFormat() != nil {
 				return nil // Repair reports it.
@@ -54,19 +70,11 @@ func (s *Service) runPass() {
 			if s.hasTemporaryReplicas(row) {
 				temporaryBytes += int64(row.Length)
 			}
-			next, err := s.examineExtent(shard.Id, row)
-			// The worker would refuse the deletion, so only a rewrite or the repair of a lost move is worth an evacuation.
-			if next == nil || (isUnchecked || s.isHeld(row) && !next.isRewrite) && row.Length > 0 && !s.garbage.hasLostMove(extent.ID(row.Id)) {
-				return err
-			}
-			if s.fitsShare(*next, false) {
-				return s.startReclamation(*next)
-			}
-			if deferred = append(deferred, *next); len(deferred) == maxDeferredCandidates {
-				err, deferred = s.startDeferred(deferred), nil
-			}
-			return err
+			return batch.addRow(row)
 		})
+		if err == nil {
+			err = batch.flushRows()
+		}
 		s.logFailure("cannot scan the extent table", err, "shard", shard.Id)
 		isComplete = isComplete && err == nil
 	}
@@ -82,30 +90,12 @@ func (s *Service) isHeld(row *extent.Row) bool {
 	return s.config.View.Snapshot().DeletionHold.Covers(extent.ID(row.Id).Epoch())
 }
 
-// examineExtent returns nil if row does not qualify, and an error only to end the pass.
-func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row) (*candidate, error) {
-	if _, isReclaiming := s.reclaiming.Load(row.Id); isReclaiming || s.awaitsEpochEnd(row) {
-		return nil, nil
-	}
-	if s.mayGrow(row) {
-		return s.examineGrowableExtent(shard, row), nil
-	}
-	if s.postponesEstimate(row) {
-		return nil, nil
-	}
-	if err := s.estimateLimiter.Wait(s.ctx); err != nil {
-		return nil, err
-	}
-	deadShare, err := s.estimateDeadShare(row)
-	if err != nil {
-		s.garbage.keepEntry(extent.ID(row.Id))
-		s.logFailure("cannot estimate the garbage of an extent", err, "extent", extent.ID(row.Id))
-		return nil, nil
-	}
-	deadShare = s.garbage.recordEstimate(extent.ID(row.Id), deadShare)
+// examineExtent returns nil if row does not qualify with the dead share estimate from its sample.
+func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row, estimate float64) *candidate {
+	deadShare := s.garbage.recordEstimate(extent.ID(row.Id), estimate)
 	isRewrite := s.config.NeedsRewrite(row)
 	if deadShare >= 1 && s.isRetained(row) && !isRewrite && !s.garbage.hasLostMove(extent.ID(row.Id)) {
-		return nil, nil
+		return nil
 	}
 	// Only its deletion ends the report of an extent with a lost unit, however little of it is dead.
 	isDamaged := s.lacksIntactReplica(row) || s.garbage.hasLostMove(extent.ID(row.Id))
@@ -122,9 +112,9 @@ func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row) (*candi
 	}
 	if !qualifies {
 		s.examineColdExtent(*next)
-		return nil, nil
+		return nil
 	}
-	return next, nil
+	return next
 }
 
 // startReclamation waits for a request slot, and returns an error only to end the pass. It skips an extent that this node
@@ -183,42 +173,6 @@ func (s *Service) getThreshold() float64 {
 		}
 	}
 	return minDeadShare
-}
-
-// estimateDeadShare returns 1 for an extent without a sample. That one is empty, or its writer died;
-// evacuating it costs little more than reading it to take a sample would.
-func (s *Service) estimateDeadShare(row *extent.Row) (float64, error) {
-	ctx, cancel := context.WithTimeout(s.ctx, stepTimeout)
-	defer cancel()
-	s.metrics.estimates.Inc()
-	sample, err := s.config.Metadata.GetExtentSample(ctx, extent.ID(row.Id))
-	if err != nil {
-		return 0, err
-	}
-	if len(sample.Frames) == 0 {
-		// The sample is also absent if the extent was deleted after the pass read its row.
-		if _, err = s.config.Metadata.GetExtent(ctx, extent.ID(row.Id)); errors.Is(err, extent.ErrNotFound) {
-			return 0, nil
-		}
-		return 1, err
-	}
-	frames := make([]*extent.Frame, len(sample.Frames))
-	for index, frame := range sample.Frames {
-		frames[index] = &extent.Frame{Owner: extent.Owner{BucketID: frame.BucketId, Key: string(frame.Key)}, Offset: frame.Offset}
-		copy(frames[index].Owner.WriteID[:], frame.WriteId)
-	}
-	isLive, err := s.config.Metadata.FindLiveFrames(ctx, extent.ID(row.Id), frames)
-	if err != nil {
-		return 0, err
-	}
-	var deadWeight, totalWeight uint64
-	for index, frame := range sample.Frames {
-		totalWeight += frame.Weight
-		if !isLive[index] {
-			deadWeight += frame.Weight
-		}
-	}
-	return float64(deadWeight) / float64(totalWeight), nil
 }
 
 // reclaimExtent calls onEvacuationEnd once, when the worker has succeeded or failed.

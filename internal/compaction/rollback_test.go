@@ -101,8 +101,7 @@ func TestExtentThatMayGrowIsEvacuatedOnlyForALostMoveAndIsKept(t *testing.T) {
 		service.garbage.searchDeadline = time.Now().Add(time.Hour)
 		examineRow := func(expectedUnmeasured extent.ID) *candidate {
 			t.Helper()
-			next, err := service.examineExtent(0, row)
-			require.NoError(t, err)
+			next := f.findCandidate(service, row)
 			id, _ := service.garbage.chooseUnmeasuredExtent()
 			require.Equal(t, expectedUnmeasured, id)
 			return next

@@ -63,6 +63,7 @@ type Metadata interface {
 	ScanExtents(ctx context.Context, shard *topology.Shard, visit func(*extent.Row) error) error
 	GetExtentSample(ctx context.Context, id extent.ID) (*extent.Sample, error)
 	UpdateExtent(ctx context.Context, id extent.ID, update func(*extent.Row) (*extent.Row, error)) error
+	EstimateDeadShares(ctx context.Context, samples map[extent.ID]*extent.Sample) (map[extent.ID]float64, error)
 	FindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) ([]bool, error)
 	FenceAndFindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) ([]bool, error)
 	FenceExtent(ctx context.Context, id extent.ID) error

@@ -632,8 +632,10 @@ type FrameQuery struct {
 	Key    []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Offset uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	// If set, these two identify the frame's bytes for relocations.
-	WriteId       []byte `protobuf:"bytes,3,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
-	Start         uint64 `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
+	WriteId []byte `protobuf:"bytes,3,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	Start   uint64 `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
+	// If set, it replaces ReadRequest.extent_id. Only for LivenessHintMethod.
+	ExtentId      uint64 `protobuf:"fixed64,5,opt,name=extent_id,json=extentId,proto3" json:"extent_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -692,6 +694,13 @@ func (x *FrameQuery) GetWriteId() []byte {
 func (x *FrameQuery) GetStart() uint64 {
 	if x != nil {
 		return x.Start
+	}
+	return 0
+}
+
+func (x *FrameQuery) GetExtentId() uint64 {
+	if x != nil {
+		return x.ExtentId
 	}
 	return 0
 }
@@ -984,13 +993,14 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"version_id\x18  \x01(\fR\tversionId\x12\x1d\n" +
 	"\n" +
 	"content_id\x18! \x01(\fR\tcontentId\x12$\n" +
-	"\x0emaster_key_ids\x180 \x03(\x06R\fmasterKeyIdsJ\x04\b\x1e\x10\x1f\"g\n" +
+	"\x0emaster_key_ids\x180 \x03(\x06R\fmasterKeyIdsJ\x04\b\x1e\x10\x1f\"\x84\x01\n" +
 	"\n" +
 	"FrameQuery\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x19\n" +
 	"\bwrite_id\x18\x03 \x01(\fR\awriteId\x12\x14\n" +
-	"\x05start\x18\x04 \x01(\x04R\x05start\"\xa2\a\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\x12\x1b\n" +
+	"\textent_id\x18\x05 \x01(\x06R\bextentId\"\xa2\a\n" +
 	"\fReadResponse\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.tyto.metadata.StatusR\x06status\x12/\n" +
 	"\x04hint\x18\x02 \x01(\v2\x1b.tyto.metadata.routing.HintR\x04hint\x12\x14\n" +

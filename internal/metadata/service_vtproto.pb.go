@@ -203,6 +203,7 @@ func (m *FrameQuery) CloneVT() *FrameQuery {
 	r := new(FrameQuery)
 	r.Offset = m.Offset
 	r.Start = m.Start
+	r.ExtentId = m.ExtentId
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -581,6 +582,9 @@ func (this *FrameQuery) EqualVT(that *FrameQuery) bool {
 		return false
 	}
 	if this.Start != that.Start {
+		return false
+	}
+	if this.ExtentId != that.ExtentId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1255,6 +1259,12 @@ func (m *FrameQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExtentId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExtentId))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.Start != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Start))
 		i--
@@ -1774,6 +1784,9 @@ func (m *FrameQuery) SizeVT() (n int) {
 	}
 	if m.Start != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Start))
+	}
+	if m.ExtentId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3345,6 +3358,16 @@ func (m *FrameQuery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtentId", wireType)
+			}
+			m.ExtentId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExtentId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5759,6 +5782,16 @@ func (m *FrameQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtentId", wireType)
+			}
+			m.ExtentId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExtentId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

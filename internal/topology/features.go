@@ -61,6 +61,8 @@ const (
 	FeatureChangeBudget
 	// FeatureChangeCounts is Node.drain_change_count and AccessKey.grant_change_count.
 	FeatureChangeCounts
+	// FeatureLivenessHints is the unproven liveness check of the frames of many extents.
+	FeatureLivenessHints
 	// FeatureSessionTimes is the floors of sessions that are times, and the eviction by age.
 	FeatureSessionTimes
 	// FeatureIdleAbortGenerations is the check of the bucket's generation in the abort of an idle upload.
@@ -91,6 +93,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureWrappedKeys:         5,
 	FeatureSessionTimes:        5,
 	FeatureCallResults:         5,
+	FeatureLivenessHints:       5,
 	FeatureVersionConditions:   5,
 	FeatureChangeBudget:        5,
 	FeatureChangeCounts:        5,

@@ -73,6 +73,7 @@ func New(config Config) *Server {
 	metadata.CommitMethod.HandleInline(config.Transport, server.serveCommit)
 	metadata.ReadMethod.Handle(config.Transport, server.serveRead)
 	metadata.ExtentHintMethod.Handle(config.Transport, server.serveExtentHint)
+	metadata.LivenessHintMethod.Handle(config.Transport, server.serveLivenessHint)
 	routing.LocateMethod.HandleInline(config.Transport, func(_ rpc.Peer, request *routing.LocateRequest, reply func(*routing.Hint, error)) {
 		if shard := server.findShard(request.Key); shard != nil {
 			shard.replica.CheckLeader()
@@ -99,6 +100,7 @@ func (s *Server) Close() {
 	metadata.CommitMethod.RemoveHandler(s.transport)
 	metadata.ReadMethod.RemoveHandler(s.transport)
 	metadata.ExtentHintMethod.RemoveHandler(s.transport)
+	metadata.LivenessHintMethod.RemoveHandler(s.transport)
 	routing.LocateMethod.RemoveHandler(s.transport)
 	s.appender.Load().close()
 	s.lookups.close()

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -51,10 +52,10 @@ func readLiveness(reader journal.Reader, request *metadata.ReadRequest) (respons
 	span := routing.GetSpan(reader.Shard()).Intersect(request.GetSpan())
 	for frames := request.Frames; len(frames) > 0 && span.Contains(frames[0].Key); {
 		count := 1
-		for count < len(frames) && bytes.Equal(frames[count].Key, frames[0].Key) {
+		for count < len(frames) && bytes.Equal(frames[count].Key, frames[0].Key) && frames[count].ExtentId == frames[0].ExtentId {
 			count++
 		}
-		if err := appendLiveness(response, rows, request.ExtentId, frames[:count]); err != nil {
+		if err := appendLiveness(response, rows, cmp.Or(frames[0].ExtentId, request.ExtentId), frames[:count]); err != nil {
 			return nil, err
 		}
 		frames = frames[count:]

@@ -27,6 +27,8 @@ type Shards interface {
 	CommitAll(ctx context.Context, commands []*metadata.Command) []error
 	// FindShardSpan returns the presumed range of the shard of key. It only divides work, so it may be outdated.
 	FindShardSpan(key []byte) keys.Span
+	// ReadLivenessHint is Read for metadata.LivenessHintMethod.
+	ReadLivenessHint(ctx context.Context, frames []*metadata.FrameQuery) (*metadata.ReadResponse, error)
 	ListBuckets(ctx context.Context) ([]*metadata.Bucket, error)
 }
 

@@ -13,8 +13,6 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
-	"github.com/tyto-store/tyto/internal/metadata/keys"
-	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -114,12 +112,8 @@ func (s *Service) getCapacity(effect spaceEffect, usesReserve bool) int64 {
 // countShares returns the number of parts into which the leaders divide the capacity for effect. While the extent table has
 // few shards, the evacuations that do not free space at once together take half of it.
 func (s *Service) countShares(effect spaceEffect) int64 {
-	snapshot, shardCount := s.config.View.Snapshot(), 0
-	for _, shard := range snapshot.Shards {
-		if !keys.GetExtentSpan().Intersect(routing.GetSpan(shard)).IsEmpty() {
-			shardCount++
-		}
-	}
+	snapshot := s.config.View.Snapshot()
+	shardCount := countExtentShards(snapshot)
 	if effect != effectFrees {
 		shardCount *= 2
 	}

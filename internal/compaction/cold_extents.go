@@ -21,11 +21,10 @@ const (
 	defaultMinEncodedLength = 16 << 20
 	// maxMergedCount is the number of small extents that are merged even if they stay below Config.MinEncodedLength.
 	maxMergedCount = 64
-	// An extent with more padding is rewritten before it is encoded. A merge of tiny extents pads each, so its result can need one more.
-	maxPaddingShare       = 0.03
-	maxMergedPaddingShare = 0.25
 	// minDeadShareWhenCold replaces minDeadShare for an extent that is encoded, or is due for that.
 	minDeadShareWhenCold = 0.2
+	// minSampledShareWhenCold replaces it for the estimate of a long extent, which is then two standard errors higher.
+	minSampledShareWhenCold = 0.35
 	// While the disks have less than lowSpaceShare free, extents are encoded after at most lowSpaceEncodeAfter.
 	lowSpaceShare       = 0.2
 	lowSpaceEncodeAfter = 5 * time.Minute
@@ -34,7 +33,7 @@ const (
 	maxEncodedEstimates = 60 * maxEstimatesPerSecond
 
 	maxQueuedColdExtents  = 16 << 10
-	maxRequestedEncodings = 6
+	minRequestedEncodings = 6
 	maxRunningEncodings   = 2
 	encodingTimeout       = time.Hour
 )
@@ -52,6 +51,10 @@ type coldExtents struct {
 	small []candidate
 	// turns belongs to it too.
 	turns estimateTurns
+	// recentBytes is the sum of countRecentBytes in this pass.
+	recentBytes uint64
+	// isBusy means that recentBytes has exceeded maxRecentBytes in this pass or the previous one.
+	isBusy atomic.Bool
 }
 
 // coldLimits are the latest values of Row.ClosedTime for an extent to be encoded, and to be merged with however few others.
@@ -65,6 +68,8 @@ type coldLimits struct {
 func (s *Service) beginColdPass(isUnchecked bool) {
 	snapshot, age := s.config.View.Snapshot(), s.config.EncodeAfter
 	s.cold.turns.beginPass()
+	s.cold.isBusy.Store(s.cold.recentBytes > maxRecentBytes)
+	s.cold.recentBytes = 0
 	if s.cold.small = nil; age == 0 || isUnchecked || !s.mayEncodeRewrites() {
 		s.cold.limits.Store(nil)
 		return
@@ -132,11 +137,18 @@ func (s *Service) postponesEstimate(row *extent.Row) bool {
 	return s.garbage.recordEstimate(id, previous.estimate) < minDeadShareWhenCold && !previous.hasLostMove
 }
 
-func (s *Service) getExtentThreshold(row *extent.Row) float64 {
-	if row.IsEncoded() || s.isCold(row) {
-		return min(s.getThreshold(), minDeadShareWhenCold)
+// hasColdGarbage reports whether row is encoded or due for that, and minDeadShareWhenCold of it is dead. A sample shows that
+// much for a quarter of the extents that are 15% dead, so a long one needs a higher estimate or a measurement.
+func (s *Service) hasColdGarbage(row *extent.Row, estimate float64) bool {
+	if !row.IsEncoded() && !s.isCold(row) {
+		return false
 	}
-	return s.getThreshold()
+	minEstimate, measuredShare := minDeadShareWhenCold, 0.0
+	if row.Length >= defaultMinEncodedLength {
+		minEstimate = minSampledShareWhenCold
+	}
+	s.garbage.updateEntry(extent.ID(row.Id), func(entry *garbageEntry) { measuredShare = entry.measuredShare })
+	return estimate >= minEstimate || measuredShare >= minDeadShareWhenCold
 }
 
 // examineColdExtent queues an extent that does not qualify for compaction, if it isCold. The result of a merge is
@@ -145,8 +157,7 @@ func (s *Service) examineColdExtent(next candidate) {
 	if !s.isCold(next.row) {
 		return
 	}
-	// Small disks have short extents, which a merge cannot lengthen.
-	minLength := min(s.config.MinEncodedLength, int64(extent.GetMaxLength(s.config.View.Snapshot())/2))
+	minLength := s.getMinEncodedLength()
 	if next.row.IsMerged || next.liveBytes >= minLength {
 		s.enqueueColdExtent(next)
 		return
@@ -192,8 +203,15 @@ func (s *Service) processColdExtents() {
 	for {
 		select {
 		case next := <-s.cold.queue:
-			s.logFailure("cannot encode an extent", s.processColdExtent(next), "extent", extent.ID(next.row.Id))
-			s.cold.isQueued.Delete(next.row.Id)
+			releaseSlot, err := s.encodingRequests.acquireSlot(s.ctx, s.countWorkersPerShard())
+			if err != nil {
+				return
+			}
+			s.workers.Go(func() {
+				defer releaseSlot()
+				s.logFailure("cannot encode an extent", s.processColdExtent(next), "extent", extent.ID(next.row.Id))
+				s.cold.isQueued.Delete(next.row.Id)
+			})
 		case <-s.ctx.Done():
 			return
 		}
@@ -218,7 +236,7 @@ func (s *Service) processColdExtent(next candidate) error {
 	if err != nil {
 		return err
 	}
-	if next.row = row; next.isMerge || hasExcessPadding(row, sample) {
+	if next.row = row; next.isMerge || s.hasExcessPadding(row, sample) {
 		if next.isMerge = true; s.fitsShare(next, false) {
 			return s.startReclamation(next)
 		}
@@ -230,6 +248,7 @@ func (s *Service) processColdExtent(next candidate) error {
 		return nil
 	}
 	if err = s.requestEncoding(row); err == nil {
+		s.metrics.encodedBytes.Add(float64(row.Length))
 		s.reclaiming.Delete(row.Id)
 		return nil
 	}
@@ -238,23 +257,11 @@ func (s *Service) processColdExtent(next candidate) error {
 	return err
 }
 
-// hasExcessPadding uses that the weights of a sample add up to the sizes of all data frames.
-func hasExcessPadding(row *extent.Row, sample *extent.Sample) bool {
-	frameBytes := uint64(0)
-	for _, frame := range sample.Frames {
-		frameBytes += frame.Weight
-	}
-	paddingShare := 1 - float64(frameBytes)/float64(row.Length)
-	if row.IsMerged {
-		return paddingShare > maxMergedPaddingShare && frameBytes >= maxMergedCount*extent.Alignment
-	}
-	return paddingShare > maxPaddingShare
-}
-
 func (s *Service) requestEncoding(row *extent.Row) error {
 	ctx, cancel := context.WithTimeout(s.ctx, encodingTimeout)
 	defer cancel()
-	address := s.chooseWorker(row)
+	address := s.beginRequest(row)
+	defer s.workerLoads.endRequest(address)
 	if _, err := encodeMethod.Call(ctx, s.config.Transport, address, &EncodeRequest{ExtentId: row.Id}); err != nil {
 		return fmt.Errorf("encoding on %s: %w", address, err)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -22,7 +21,7 @@ const (
 	minDeadShare         = 0.6
 	minDeadShareWhenFull = 0.2
 
-	maxRequestedEvacuations = 8
+	minRequestedEvacuations = 8
 	evacuationTimeout       = 15 * time.Minute
 )
 
@@ -70,6 +69,7 @@ func (s *Service) runPass() {
 			if s.hasTemporaryReplicas(row) {
 				temporaryBytes += int64(row.Length)
 			}
+			s.countRecentBytes(row)
 			return batch.addRow(row)
 		})
 		if err == nil {
@@ -99,7 +99,7 @@ func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row, estimat
 	}
 	// Only its deletion ends the report of an extent with a lost unit, however little of it is dead.
 	isDamaged := s.lacksIntactReplica(row) || s.garbage.hasLostMove(extent.ID(row.Id))
-	hasGarbage := deadShare >= s.getExtentThreshold(row)
+	hasGarbage := deadShare >= s.getThreshold() || s.hasColdGarbage(row, estimate)
 	if row.State == extent.State_STATE_SEALED {
 		deadShare = 0 // It has no sample, and may be wholly live.
 	}
@@ -120,12 +120,16 @@ func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row, estimat
 // startReclamation waits for a request slot, and returns an error only to end the pass. It skips an extent that this node
 // is already reclaiming or encoding.
 func (s *Service) startReclamation(next candidate) error {
-	if err := s.requestSlots.Acquire(s.ctx, 1); err != nil {
+	row, requestLimit := next.row, 0
+	if row.State == extent.State_STATE_CLOSED { // Sealed extents come in bursts, and would compete with their repair.
+		requestLimit = s.countWorkersPerShard()
+	}
+	releaseSlot, err := s.evacuationRequests.acquireSlot(s.ctx, requestLimit)
+	if err != nil {
 		return err
 	}
-	row := next.row
 	if _, isClaimed := s.reclaiming.LoadOrStore(row.Id, next.shard); isClaimed {
-		s.requestSlots.Release(1)
+		releaseSlot()
 		return nil
 	}
 	if value, isTracked := s.retained.LoadAndDelete(row.Id); isTracked {
@@ -137,7 +141,7 @@ func (s *Service) startReclamation(next candidate) error {
 		defer s.reclaiming.Delete(row.Id)
 		defer endReclamation()
 		if err := s.reclaimExtent(next, func() {
-			s.requestSlots.Release(1)
+			releaseSlot()
 			endEvacuation()
 		}); err != nil && !errors.Is(err, errPinWaitCancelled) && !errors.Is(err, errRetained) {
 			s.metrics.failures.Inc()
@@ -245,15 +249,6 @@ func (s *Service) checkFailedEvacuation(evacuated *extent.Row, cause error) erro
 	}
 }
 
-// chooseWorker prefers the address of a node with a replica, which then reads the extent without the network.
-func (s *Service) chooseWorker(row *extent.Row) string {
-	if disks := s.listIntactDisks(row); len(disks) > 0 {
-		_, node := s.config.View.Snapshot().FindDisk(disks[rand.IntN(len(disks))])
-		return node.GetAddress()
-	}
-	return s.config.Transport.Address()
-}
-
 func (s *Service) requestEvacuation(next candidate) error {
 	row := next.row
 	// A reference scan has fenced every shard and found nothing to move (I12). A rebuild from a diverged replica
@@ -266,7 +261,8 @@ func (s *Service) requestEvacuation(next candidate) error {
 		request.LiveBytes, request.SpaceEffect = next.liveBytes, uint32(next.effect)
 		address = s.findExclusiveWorker()
 	} else if !next.isLocal {
-		address = s.chooseWorker(row)
+		address = s.beginRequest(row)
+		defer s.workerLoads.endRequest(address)
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, evacuationTimeout)
 	defer cancel()

@@ -120,10 +120,11 @@ type Service struct {
 	hasUnreadableExtent atomic.Bool
 
 	estimateLimiter *rate.Limiter
-	// requestSlots bounds the evacuations that this node requests, and workerSlots those that it runs.
-	requestSlots, workerSlots *semaphore.Weighted
-	// encoderSlots bounds the encodings that it runs.
-	encoderSlots *semaphore.Weighted
+	// evacuationRequests and encodingRequests bound the work that this node requests, and workerLoads spreads it.
+	evacuationRequests, encodingRequests *requestLimiter
+	workerLoads                          workerLoads
+	// workerSlots bounds the evacuations that this node runs, and encoderSlots the encodings.
+	workerSlots, encoderSlots *semaphore.Weighted
 	// exclusiveSlot admits one call of runExclusive.
 	exclusiveSlot *semaphore.Weighted
 	// reclaiming maps the ID of each extent that a goroutine of this node is reclaiming to the ID of its row's shard.
@@ -146,7 +147,7 @@ type Service struct {
 type metrics struct {
 	estimates, deletedExtents, deletedBytes, scannedBytes, movedBytes, failures prometheus.Counter
 
-	encodedExtents, failedEncodings prometheus.Counter
+	encodedExtents, encodedBytes, failedEncodings prometheus.Counter
 }
 
 // NewService registers the node as a worker. Run must follow.
@@ -162,11 +163,14 @@ func NewService(config Config) *Service {
 		extents:         extent.NewClient(config.Transport, config.View).WithThrottle(config.Throttle),
 		garbage:         garbageTable{entries: make(map[extent.ID]garbageEntry)},
 		estimateLimiter: rate.NewLimiter(maxEstimatesPerSecond, maxEstimatesPerSecond),
-		requestSlots:    semaphore.NewWeighted(maxRequestedEvacuations),
 		workerSlots:     semaphore.NewWeighted(maxRunningEvacuations),
 		encoderSlots:    semaphore.NewWeighted(maxRunningEncodings),
 		exclusiveSlot:   semaphore.NewWeighted(1),
 		fenceSlot:       semaphore.NewWeighted(1),
+
+		evacuationRequests: newRequestLimiter(minRequestedEvacuations),
+		encodingRequests:   newRequestLimiter(minRequestedEncodings),
+		workerLoads:        workerLoads{requestCounts: make(map[string]int)},
 		metrics: metrics{
 			estimates:      newCounter("estimates", "Garbage estimates from the sample of an extent."),
 			deletedExtents: newCounter("deleted_extents", "Extents that were evacuated and deleted."),
@@ -176,6 +180,7 @@ func NewService(config Config) *Service {
 			failures:       newCounter("failures", "Attempts to reclaim an extent that failed and will be repeated."),
 
 			encodedExtents:  newCounter("encoded_extents", "Extents that this node has erasure-coded."),
+			encodedBytes:    newCounter("encoded_bytes", "Length of the extents whose requested encoding has succeeded."),
 			failedEncodings: newCounter("failed_encodings", "Attempts to erasure-code an extent that failed and will be repeated."),
 		},
 	}
@@ -200,9 +205,7 @@ func (s *Service) Run(ctx context.Context) {
 	interval := s.config.Interval
 	if s.config.EncodeAfter != 0 {
 		s.cold.queue = make(chan candidate, maxQueuedColdExtents)
-		for range maxRequestedEncodings {
-			s.workers.Go(s.processColdExtents)
-		}
+		s.workers.Go(s.processColdExtents)
 	}
 	s.workers.Go(func() { s.repeat(interval, s.runPass) })
 	s.workers.Go(func() { s.repeat(callSweepIntervals*interval, s.expireCallResults) })

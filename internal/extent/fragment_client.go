@@ -23,6 +23,9 @@ var (
 	FindFragmentsMethod    = rpc.NewMethod[FindFragmentsRequest, FindFragmentsResponse](0x0256, rpc.ClassMetadata)
 )
 
+// EncodingHintMethod tells a reader the fragments of an extent. It needs topology.FeatureEncodingHints.
+var EncodingHintMethod = rpc.NewMethod[Encoding, rpc.Empty](0x0257, rpc.ClassMetadata)
+
 // wholeFragmentTimeout lets the largest fragment be written and read back at a fraction of the throttle's floor.
 const wholeFragmentTimeout = 30 * time.Minute
 
@@ -79,6 +82,20 @@ func (c *Client) DeleteFragments(ctx context.Context, set *FragmentSet, fragment
 	return errors.Join(ForEachFragment(fragments, func(_ int, fragment *Fragment) error {
 		return c.DeleteFragmentFile(ctx, fragment.Disk, &FragmentFile{Set: set, Index: fragment.Index})
 	})...)
+}
+
+// AnnounceEncoding precedes the deletion of the replicas of an encoded extent, so that no node asks those first. It does not block.
+// A node that misses it looks up the row.
+func (c *Client) AnnounceEncoding(set *FragmentSet, fragments []*Fragment) {
+	snapshot := c.view.Snapshot()
+	if !snapshot.Supports(topology.FeatureEncodingHints) {
+		return
+	}
+	for _, node := range snapshot.Nodes {
+		if c.transport.IsReachable(node.Address) {
+			_ = EncodingHintMethod.Send(c.transport, node.Address, &Encoding{Set: set, Fragments: fragments})
+		}
+	}
 }
 
 // ForEachFragment calls operation concurrently with each of fragments and its position, and returns the errors in that order.

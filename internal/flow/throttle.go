@@ -44,6 +44,8 @@ const (
 	transferDuration = 3 * time.Millisecond
 	minTransferSize  = 32 << 10
 	maxTransferSize  = 512 << 10
+	// encodingTransferDuration replaces transferDuration during an encoding, which waits for the slowest of its disks after each window.
+	encodingTransferDuration = 8 * time.Millisecond
 	// transferAlignment suits direct I/O.
 	transferAlignment = 4096
 	// timerSlack is the unused time that later transfers may make up for.
@@ -182,7 +184,11 @@ func (t *Throttle) GetTransferSize() int {
 	if t == nil {
 		return maxTransferSize
 	}
-	return min(max((int(t.getRate()*transferDuration.Seconds())+transferAlignment-1)&^(transferAlignment-1), minTransferSize), maxTransferSize)
+	duration := transferDuration
+	if t.encodingCount.Load() > 0 {
+		duration = encodingTransferDuration
+	}
+	return min(max((int(t.getRate()*duration.Seconds())+transferAlignment-1)&^(transferAlignment-1), minTransferSize), maxTransferSize)
 }
 
 // getProbePhase returns the time from the start of a probe to the instant that is offset from now.

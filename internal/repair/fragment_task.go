@@ -105,6 +105,9 @@ func (c *coordinator) dropSurplusFiles(ctx context.Context, row *extent.Row, pla
 	if err != nil || len(present) < len(placed) {
 		return err
 	}
+	if len(dropped) > 0 {
+		c.client.AnnounceEncoding(set, placed)
+	}
 	surplus := &extent.Row{Id: row.Id, Length: row.Length, Disks: topology.FilterDisks(dropped, c.client.IsReachable), Encoding: &extent.Encoding{Set: set}}
 	for _, fragment := range extent.FilterFragments(row.Encoding.Fragments, c.client.IsReachable) {
 		if !slices.Contains(placed, fragment) {

@@ -324,3 +324,15 @@ func TestFragmentsLeaveADrainingDiskAndMoveToAnEmptyOne(t *testing.T) {
 		}
 	})
 }
+
+func TestFirstReadAfterTheDropOfTheReplicasAsksOnlyTheFragment(t *testing.T) {
+	t.Parallel()
+	runFixture(t, func(t *testing.T, f *fixture) {
+		e := f.writeEncoded(5000)
+		time.Sleep(time.Second)
+		f.Table.FailsLookups.Store(true)
+		for _, node := range f.Nodes {
+			node.RequireReadable(e.Object)
+		}
+	})
+}

@@ -61,6 +61,8 @@ const (
 	FeatureChangeBudget
 	// FeatureChangeCounts is Node.drain_change_count and AccessKey.grant_change_count.
 	FeatureChangeCounts
+	// FeatureEncodingHints is the announcement of the fragments of an extent to every node.
+	FeatureEncodingHints
 	// FeatureLivenessHints is the unproven liveness check of the frames of many extents.
 	FeatureLivenessHints
 	// FeatureSessionTimes is the floors of sessions that are times, and the eviction by age.
@@ -93,6 +95,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureWrappedKeys:         5,
 	FeatureSessionTimes:        5,
 	FeatureCallResults:         5,
+	FeatureEncodingHints:       5,
 	FeatureLivenessHints:       5,
 	FeatureVersionConditions:   5,
 	FeatureChangeBudget:        5,

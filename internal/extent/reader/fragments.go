@@ -17,8 +17,8 @@ const (
 	maxCachedEncodings = 32 << 10
 	// decodeDelayFactor postpones a decode beyond the hedge of a replica, because it reads up to twelve fragments.
 	decodeDelayFactor = 2
-	// rowHintTimeout is the wait for one replica of the extent table, after which its leader is asked.
-	rowHintTimeout = 20 * time.Millisecond
+	// minRowHintTimeout is the shortest wait for one replica of the extent table, after which its leader is asked.
+	minRowHintTimeout = 20 * time.Millisecond
 )
 
 // readFragments fills verified from the fragments of an extent. Without isRead, a nil error means that the extent
@@ -96,7 +96,7 @@ func (r *Reader) findEncoding(ctx context.Context, id extent.ID, isNew bool) *ex
 // of an extent has only one content (I10), and every block is verified (I11).
 func (r *Reader) readRowHint(ctx context.Context, id extent.ID) (*extent.Row, error) {
 	if r.config.FindRowHint != nil {
-		hintContext, cancel := context.WithTimeout(ctx, rowHintTimeout)
+		hintContext, cancel := context.WithTimeout(ctx, max(minRowHintTimeout, getHedgeDelay(r.smallLatency.Get(), false)))
 		defer cancel()
 		if row := r.config.FindRowHint(hintContext, id); row != nil {
 			return row, nil
@@ -105,6 +105,15 @@ func (r *Reader) readRowHint(ctx context.Context, id extent.ID) (*extent.Row, er
 	ctx, cancel := context.WithTimeout(ctx, maxHedgeDelay)
 	defer cancel()
 	return r.config.Table.GetExtent(ctx, id)
+}
+
+// serveEncodingHint caches encoding, which like a result of readRowHint may be outdated.
+func (r *Reader) serveEncodingHint(_ rpc.Peer, encoding *extent.Encoding, reply func(*rpc.Empty, error)) {
+	err := encoding.Set.CheckFormat()
+	if err == nil {
+		r.locations.encodings.Set(extent.ID(encoding.Set.ExtentId), encoding.CloneVT())
+	}
+	reply(&rpc.Empty{}, err)
 }
 
 func (r *Reader) recordFragmentResult(id extent.ID, disk topology.DiskID, isLate bool, err error) {

@@ -107,7 +107,7 @@ func (b blockRange) getStoredSize() int {
 	return min(b.count*extent.BlockSize, int(b.segment.Length)-b.first*extent.BlockSize) + b.count*extent.ChecksumSize
 }
 
-// New returns a reader, and registers the handler that reports its pins.
+// New returns a reader, and registers its handlers.
 func New(config Config) *Reader {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	client := extent.NewClient(config.Transport, config.View)
@@ -126,6 +126,7 @@ func New(config Config) *Reader {
 		corruptReads:   extent.NewCounter(config.Registerer, "corrupt_reads", "Responses that failed verification."),
 	}
 	extent.PinsMethod.Handle(config.Transport, reader.servePins)
+	extent.EncodingHintMethod.HandleInline(config.Transport, reader.serveEncodingHint)
 	return reader
 }
 

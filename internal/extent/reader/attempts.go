@@ -16,6 +16,8 @@ const (
 	bulkHedgeMargin   = 50 * time.Millisecond
 	maxHedgeDelay     = 500 * time.Millisecond
 	maxBulkHedgeDelay = 1500 * time.Millisecond
+	// The first hedge of a small read waits at most earlyHedgeMargin beyond the 90th percentile; see journal/decisions/slow-nodes.md.
+	earlyHedgeMargin = time.Millisecond
 
 	// The queue timeout of an attempt that is no hedge is the age of its read divided by this, so older reads are served first.
 	soleQueueDivisor = 2
@@ -39,7 +41,9 @@ type readAttempts struct {
 	runningCount int
 	isLarge      bool
 	hedgeDelay   time.Duration
-	startedAt    time.Time
+	// tailLatency is the 90th percentile of small reads, or 0 if that is unknown.
+	tailLatency time.Duration
+	startedAt   time.Time
 	// sentAt is the start of the latest attempt.
 	sentAt time.Time
 	// isBackingOff is set when a disk was busy while another attempt runs.
@@ -67,6 +71,8 @@ func (a *readAttempts) startNext(now time.Time) (disk topology.DiskID, queueTime
 	hedgeDelay = max(a.hedgeDelay<<(a.runningCount-1), now.Sub(a.startedAt)/2)
 	if a.isLarge {
 		hedgeDelay += queueTimeout
+	} else if now.Equal(a.startedAt) && a.runningCount == 1 && a.tailLatency > 0 {
+		hedgeDelay = min(hedgeDelay, a.tailLatency+earlyHedgeMargin)
 	}
 	return disk, queueTimeout, hedgeDelay
 }

@@ -41,7 +41,8 @@ func (r *Reader) readFragments(ctx context.Context, blocks blockRange, verified 
 		// Partial sums that time out in long queues would be read again.
 		UsesPartialSums: !r.congestion.isCongested(),
 		IsSlow: func(disk topology.DiskID) bool {
-			return slices.Contains([]health.Condition{health.Slow, health.Down}, r.health.GetCondition(disk, startedAt))
+			condition := r.health.GetCondition(disk, startedAt)
+			return condition == health.Slow || condition == health.Down || r.latencies.GetSlowness(disk, startedAt) > 0
 		},
 		OnBuffer: func(received rpc.ResponseBuffer) { buffer = received },
 		OnResult: func(disk topology.DiskID, isLate bool, err error) { r.recordFragmentResult(id, disk, isLate, err) },

@@ -218,21 +218,24 @@ func (r *Reader) readRecentBlock(blocks blockRange) (block []byte) {
 }
 
 // rankReplicas orders disks by health, then by latency, then by distance. Ties depend on the frame, so
-// that one replica in each zone caches it. bypassed is a disk that would be first but for its latency, or 0.
+// that one replica in each zone caches it. bypassed is a disk that would be first but for its slowness, or 0.
 func (r *Reader) rankReplicas(disks []topology.DiskID, segment *extent.Segment, now time.Time) (ranked []topology.DiskID, bypassed topology.DiskID) {
 	snapshot, self := r.config.View.Snapshot(), r.config.View.Self()
 	ranks, bestPlainRank := make([]uint64, 0, 8), uint64(math.MaxUint64)
 	for _, disk := range disks {
-		rank := uint64(r.health.GetCondition(disk, now))<<4 | uint64(extent.GetDistance(snapshot, self, disk))
+		rank, condition := uint64(extent.GetDistance(snapshot, self, disk)), r.health.GetCondition(disk, now)
 		rank = rank<<56 | uint64(extent.MixSeed(segment.ExtentId, segment.Offset, uint64(disk))>>8)<<32 | uint64(disk)
-		ranks, bestPlainRank = append(ranks, rank|uint64(r.latencies.GetSlowness(disk, now))<<58), min(bestPlainRank, rank)
+		ranks = append(ranks, rank|uint64(condition)<<60|uint64(r.latencies.GetSlowness(disk, now))<<58)
+		if condition <= health.Slow {
+			bestPlainRank = min(bestPlainRank, rank)
+		}
 	}
 	slices.Sort(ranks)
 	ranked = make([]topology.DiskID, len(ranks))
 	for index, rank := range ranks {
 		ranked[index] = topology.DiskID(rank)
 	}
-	if len(ranked) > 0 && ranked[0] != topology.DiskID(bestPlainRank) {
+	if bestPlainRank != math.MaxUint64 && ranked[0] != topology.DiskID(bestPlainRank) {
 		bypassed = topology.DiskID(bestPlainRank)
 	}
 	return ranked, bypassed
@@ -282,7 +285,10 @@ func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []to
 	if bypassed != 0 && isSmall {
 		r.probeReplica(bypassed, request, startedAt)
 	}
-	attempts := readAttempts{candidates: disks, isLarge: !isSmall, hedgeDelay: getHedgeDelay(meanLatency.Get(), !isSmall), startedAt: startedAt}
+	attempts := readAttempts{
+		candidates: disks, isLarge: !isSmall, startedAt: startedAt,
+		hedgeDelay: getHedgeDelay(meanLatency.Get(), !isSmall), tailLatency: r.latencies.GetTailLatency(),
+	}
 	results := make(chan readResult, len(disks))
 	var timer *time.Timer
 

@@ -79,7 +79,8 @@ func TestBusyLeaderRewritesOnlyWhatWouldTakeTwiceItsSize(t *testing.T) {
 func TestLongColdExtentNeedsMoreThanAMarginalEstimate(t *testing.T) {
 	t.Parallel()
 	service := &Service{garbage: garbageTable{entries: make(map[extent.ID]garbageEntry)}}
-	row := &extent.Row{Id: 1, Length: defaultMinEncodedLength - 1, LayoutKind: extent.LayoutKind_LAYOUT_KIND_ENCODED, Encoding: &extent.Encoding{}}
+	row := &extent.Row{Id: 1, Length: defaultMinEncodedLength - 1, LayoutKind: extent.LayoutKind_LAYOUT_KIND_ENCODED}
+	row.Encoding = &extent.Encoding{Set: extent.NewFragmentSet(row, 3)}
 	require.True(t, service.hasColdGarbage(row, 0.25))
 	row.Length++
 	require.False(t, service.hasColdGarbage(row, 0.25))

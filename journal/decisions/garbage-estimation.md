@@ -75,3 +75,17 @@ but the simulation logged about 50 warnings per seed. A missing sample now makes
 | the watermark | two of the state machine |
 | fencing before the liveness check | the paused gateway and the paused compactor, among others |
 | skipping open extents | `TestI12SlowUploadKeepsItsExtent` |
+
+## The cost on 120 machines
+
+Estimates made 3,100 to 8,000 reads a second at any client rate: two leaders, 50 estimates a second, and about 30 shards for each sample. Every read had a round, which woke its shard.
+
+| Change | Gain by itself |
+|---|---|
+| Up to 256 samples share their calls | 20 samples over three shards take 3 calls instead of 60 (counted in a test). With 400 shards, a full batch takes about 400 instead of 7,700 |
+| The leader answers from its applied state | No round. The answer only starts an evacuation, whose check is fenced and proven |
+| The samples are read concurrently | Up to 64 share a round of the extent table's shard |
+| An unchanged estimate is reused, at doubling intervals up to 5 minutes | 7 estimates in an extent's first 10 minutes instead of 60, for a leader with 2,000 extents. This alone saves storage reads |
+| A measurement looks up 16,384 frames at a time | A shard gets 64 frames in a call, instead of two or three |
+
+Measurements stay proven, because they also find lost moves, and a missed one would wait for a whole round. The reuse grows with the leader's extents, so a small cluster frees space as fast as before.

@@ -164,3 +164,23 @@ Both scripts ran again on `7ceee85`, on a host whose reference GET p99 drifted b
 - Slow nodes, one run of all scenarios: two exceeded 2×. A leader with +2 ms gave 2.1× for GET, and one stopped for 5 ms of 10 gave 2.8×.
 - Those two, three times in alternation with `e56e85f`: the highest median ratios were 1.4× and 1.1×, against 1.4× and 1.3×, and no run exceeded 1.9×.
   The onset of the stopped leader was worse, at 4.5× (worst 5.8×) against 2.3× (2.4×). That is not explained.
+
+## Reads beside nodes with stolen CPU
+
+On 120 machines, extent reads were a third of the time of the slowest 1% of GETs at 120,000 requests/s, and under 1% of them were hedged. A tenth of the machines are slow for minutes, mostly by less than the
+factor of three. A gateway reads each disk of its zone nine times a second, so ten probes a second took nothing off a disk that it avoided.
+
+The limit is now twice the median plus 1 ms, a probe needs five avoided reads, and the first hedge follows the 90th percentile. GETs that fetch are a third of all, so the 95th would barely reach the p99 of GETs.
+Cells are 4,000 reads in virtual time with log-normal latencies (σ = 0.7), before and after, in one run each. The changes were measured together.
+
+| Median; one node is slower by | p99, ms | Reads for each fetch | Reads at that node for each fetch |
+|---|---|---|---|
+| 2.5 ms; 1 | 13.5, 10.2 | 1.01, 1.07 | 0.17, 0.17 |
+| 2.5 ms; 2.5 | 18.6, 10.9 | 1.02, 1.10 | 0.13, 0.05 |
+| 2.5 ms; 5 | 14.3, 10.9 | 1.11, 1.10 | 0.11, 0.04 |
+| 20 ms; 1 | 104, 78 | 1.01, 1.11 | 0.17, 0.17 |
+| 20 ms; 2.5 | 144, 81 | 1.09, 1.13 | 0.20, 0.04 |
+| 20 ms; 5 | 115, 82 | 1.19, 1.12 | 0.18, 0.03 |
+
+The first version failed the test of a mildly slow replica. Three early hedges marked that disk before its mean had passed the limit, a marked disk got no probe, and so each end of the penalty delayed a read. Marked disks are now probed too.
+None of this helps a gateway that is itself slow.

@@ -82,7 +82,7 @@ func TestLongColdExtentNeedsMoreThanAMarginalEstimate(t *testing.T) {
 	row := &extent.Row{Id: 1, Length: defaultMinEncodedLength - 1, LayoutKind: extent.LayoutKind_LAYOUT_KIND_ENCODED}
 	row.Encoding = &extent.Encoding{Set: extent.NewFragmentSet(row, 3)}
 	require.True(t, service.hasColdGarbage(row, 0.25))
-	row.Length++
+	row.Length, row.Encoding.Set.Length = defaultMinEncodedLength, defaultMinEncodedLength
 	require.False(t, service.hasColdGarbage(row, 0.25))
 	require.True(t, service.hasColdGarbage(row, 0.4))
 	service.garbage.recordEstimate(1, 0.25)

@@ -29,3 +29,7 @@ func TestOneOutlierMarksARecoveredDiskOnlyBeforeItsRequiredSuccesses(t *testing.
 		})
 	}
 }
+
+func TestDiskThatHasNeverAnsweredIsNotProbed(t *testing.T) {
+	require.False(t, NewReadLatencies().StartProbe(1, time.Now()))
+}

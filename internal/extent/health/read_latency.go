@@ -98,10 +98,10 @@ func (l *ReadLatencies) GetSlowness(disk topology.DiskID, now time.Time) int {
 // StartProbe takes a read that bypasses disk. It reports whether a probe is due, and if so counts it as sent.
 func (l *ReadLatencies) StartProbe(disk topology.DiskID, now time.Time) bool {
 	latency, elapsed := l.findDisk(disk), int64(now.Sub(l.origin))
-	previous := latency.probedAt.Load()
 	if latency == nil {
 		return false
 	}
+	previous := latency.probedAt.Load()
 	if latency.bypassCount.Add(1) < readsPerProbe || elapsed-previous < int64(readProbeInterval) {
 		return false
 	}

@@ -85,7 +85,11 @@ func (w *workerLoads) endRequest(address string) {
 // with a replica, which then reads the extent without the network.
 func (s *Service) beginRequest(row *extent.Row) string {
 	var addresses []string
-	for _, disk := range s.listIntactDisks(row) {
+	disks := s.listIntactDisks(row)
+	if preferred := slices.DeleteFunc(slices.Clone(disks), s.extents.LacksCPU); len(preferred) > 0 {
+		disks = preferred
+	}
+	for _, disk := range disks {
 		addresses = append(addresses, s.extents.FindAddress(disk))
 	}
 	if len(addresses) == 0 {

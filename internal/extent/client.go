@@ -31,6 +31,9 @@ const (
 	restoreTimeout        = 5 * time.Minute
 )
 
+// minLackingCPUShare is reached by a tenth of the machines in journal/decisions/slow-nodes.md.
+const minLackingCPUShare = 0.35
+
 // ErrDeletionDeferred means that the node of a replica deletes none for now, because it may have diverged.
 var ErrDeletionDeferred = errors.New("the node defers deletions")
 
@@ -91,6 +94,12 @@ func (c *Client) FindAddress(disk topology.DiskID) string {
 func (c *Client) IsReachable(id topology.DiskID) bool {
 	disk, node := c.view.Snapshot().FindDisk(id)
 	return disk != nil && disk.State != topology.DiskState_DISK_STATE_FAILED && c.transport.IsReachable(node.Address)
+}
+
+// LacksCPU reports whether the host of disk's node is expected to withhold at least minLackingCPUShare of its CPU time.
+func (c *Client) LacksCPU(disk topology.DiskID) bool {
+	_, node := c.view.Snapshot().FindDisk(disk)
+	return c.view.GetStolenCPUShare(node.GetId()) >= minLackingCPUShare
 }
 
 // CallDisk calls method at the node that has disk. A status other than STATUS_OK gives a StatusError.

@@ -183,4 +183,4 @@ Cells are 4,000 reads in virtual time with log-normal latencies (σ = 0.7), befo
 | 20 ms; 5 | 115, 82 | 1.19, 1.12 | 0.18, 0.03 |
 
 The first version failed the test of a mildly slow replica. Three early hedges marked that disk before its mean had passed the limit, a marked disk got no probe, and so each end of the penalty delayed a read. Marked disks are now probed too.
-None of this helps a gateway that is itself slow.
+Reads, encodings and new fragments also avoid a node for which the controller [forecasts](stolen-cpu.md) 35% of stolen CPU; the table lacks that. None of this helps a gateway that is itself slow.

@@ -151,6 +151,8 @@ func (e *Encoder) planEncoding(row *extent.Row) *extent.Encoding {
 		case !e.Client.IsReachable(entry.Id), isKnown && entry.AvailableBytes <= getReserve(entry.TotalBytes)+set.GetFileLength():
 			return -1
 		case extent.IsInReserve(entry):
+			return 2
+		case e.Client.LacksCPU(entry.Id):
 			return 1
 		default:
 			return 0

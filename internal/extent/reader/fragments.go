@@ -42,7 +42,7 @@ func (r *Reader) readFragments(ctx context.Context, blocks blockRange, verified 
 		UsesPartialSums: !r.congestion.isCongested(),
 		IsSlow: func(disk topology.DiskID) bool {
 			condition := r.health.GetCondition(disk, startedAt)
-			return condition == health.Slow || condition == health.Down || r.latencies.GetSlowness(disk, startedAt) > 0
+			return condition == health.Slow || condition == health.Down || r.latencies.GetSlowness(disk, startedAt) > 0 || r.client.LacksCPU(disk)
 		},
 		OnBuffer: func(received rpc.ResponseBuffer) { buffer = received },
 		OnResult: func(disk topology.DiskID, isLate bool, err error) { r.recordFragmentResult(id, disk, isLate, err) },

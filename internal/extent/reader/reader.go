@@ -224,6 +224,9 @@ func (r *Reader) rankReplicas(disks []topology.DiskID, segment *extent.Segment, 
 	ranks, bestPlainRank := make([]uint64, 0, 8), uint64(math.MaxUint64)
 	for _, disk := range disks {
 		rank, condition := uint64(extent.GetDistance(snapshot, self, disk)), r.health.GetCondition(disk, now)
+		if rank > 0 && r.client.LacksCPU(disk) {
+			rank |= 1 << 2 // The lowest bit of the slowness. The forecast needs no probe.
+		}
 		rank = rank<<56 | uint64(extent.MixSeed(segment.ExtentId, segment.Offset, uint64(disk))>>8)<<32 | uint64(disk)
 		ranks = append(ranks, rank|uint64(condition)<<60|uint64(r.latencies.GetSlowness(disk, now))<<58)
 		if condition <= health.Slow {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
 	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 const healthyLatency = 20 * time.Millisecond
@@ -49,5 +50,17 @@ func TestSlowNodeGetsFewOfTheReadsOfItsZone(t *testing.T) {
 			readWithLatency(4 * healthyLatency)
 		}
 		require.Less(t, nearby.GetCounter("tyto_extent_disk_reads_total")-previousCount, readCount/3.0)
+	})
+}
+
+func TestNodeWithStolenCPUGetsNoReadOfItsZone(t *testing.T) {
+	t.Parallel()
+	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, nearby *extenttest.Node) {
+		object, node := extenttest.WriteFiveCopies(nearby, 5000), cluster.Nodes[1]
+		node.View.SetLiveness(&topology.Liveness{StolenCpuPercents: map[uint32]uint32{nearby.View.SelfID(): 50}})
+		for range 20 {
+			node.RequireReadable(object)
+		}
+		require.Zero(t, nearby.GetCounter("tyto_extent_disk_reads_total"))
 	})
 }

@@ -268,6 +268,7 @@ func (o *serverOptions) runNode(ctx context.Context, log *logqueue.Queue, startN
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	o.config.Registerer, o.config.Gatherer = registry, registry
 	o.config.GetStolenCPUShare = new(stolenCPUMeter).getShare
+	o.config.GetCPUUtilization = new(cpuUtilizationMeter).getUtilization
 	registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: "tyto_log_dropped_lines_total", Help: "Log lines that were lost because standard error was blocked or closed.",
 	}, func() float64 { return float64(log.GetDroppedCount()) }))

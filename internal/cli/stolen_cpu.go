@@ -31,22 +31,17 @@ func (m *stolenCPUMeter) getShare() float64 {
 	defer m.mutex.Unlock()
 	if time.Since(m.lastReading) >= stolenCPUInterval {
 		m.lastReading = time.Now()
-		if system, err := procfs.NewDefaultFS(); err == nil {
-			if stat, err := system.Stat(); err == nil {
-				m.recordTotals(stat.CPUTotal)
-			}
+		if totals, err := readCPUTotals(); err == nil {
+			m.recordTotals(totals)
 		}
 	}
 	return m.stolen / max(m.demanded, minDemandedSeconds)
 }
 
 func (m *stolenCPUMeter) recordTotals(totals procfs.CPUStat) {
-	sumDemand := func(cpu procfs.CPUStat) float64 {
-		return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-	}
-	if previous := m.totals; sumDemand(previous) > 0 {
+	if previous := m.totals; sumCPUDemand(previous) > 0 {
 		m.stolen = stolenCPUDecay*m.stolen + max(0, totals.Steal-previous.Steal)
-		m.demanded = stolenCPUDecay*m.demanded + max(0, sumDemand(totals)-sumDemand(previous))
+		m.demanded = stolenCPUDecay*m.demanded + max(0, sumCPUDemand(totals)-sumCPUDemand(previous))
 	}
 	m.totals = totals
 }

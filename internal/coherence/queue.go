@@ -154,6 +154,13 @@ func (q *Queue[Record]) RecordRoundTrip(roundTrip time.Duration) {
 	flow.UpdateMean(&q.meanQueueingDelay, delay, 4)
 }
 
+// ResetQueueingDelay replaces RecordRoundTrip while the transport combines requests, so that no read waits for a batch twice.
+func (q *Queue[Record]) ResetQueueingDelay() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.meanQueueingDelay = 0
+}
+
 // Finish records that a sent batch has ended.
 func (q *Queue[Record]) Finish(now clock.Instant) Action[Record] {
 	q.mutex.Lock()

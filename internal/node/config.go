@@ -85,6 +85,8 @@ type Config struct {
 	EpochInterval    time.Duration
 	// GetStolenCPUShare, if not nil, returns the share of the demanded CPU time that the hypervisor withholds.
 	GetStolenCPUShare func() float64
+	// GetCPUUtilization is rpc.Config.GetCPUUtilization.
+	GetCPUUtilization func() float64
 	// Tune, if not nil, receives a pointer to each component's configuration, such as a
 	// *journal.Config, and may change it. The simulation shrinks sizes and intervals with it.
 	Tune func(componentConfig any)

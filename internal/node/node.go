@@ -93,7 +93,7 @@ func (n *Node) start(inherited inheritance) (err error) {
 	savedMap = cmp.Or(savedMap, inherited.clusterMap)
 	n.transport, err = rpc.NewTransport(rpc.Config{
 		Network: n.config.Network, ListenAddress: n.config.ListenAddress, AdvertiseAddress: n.config.AdvertiseAddress,
-		Token: n.config.Token, Memory: n.config.Memory,
+		Token: n.config.Token, Memory: n.config.Memory, GetCPUUtilization: n.config.GetCPUUtilization,
 		MaxHandshakes: n.config.Descriptors.RPCHandshakes, Logger: n.logger, Registerer: n.config.Registerer,
 	})
 	if err != nil {

@@ -59,6 +59,9 @@ type connection struct {
 	// isCorked is set while the reader has requests to process. It then writes the queues itself before it
 	// waits for more, so that the replies to a batch of requests cost no wake-up and one system call.
 	isCorked atomic.Bool
+	// writeInterval is the least time.Duration between two small writes. Unless it is 0, each write sets lastWriteTime, which
+	// is measured from Transport.startTime.
+	writeInterval, lastWriteTime atomic.Int64
 
 	// mutex guards the fields below. Only err changes once the connection is established or closed.
 	// A change of clients also requires peer.mutex, which is locked first.

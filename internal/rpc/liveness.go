@@ -133,9 +133,11 @@ func (t *Transport) runLivenessChecks() {
 		case <-t.closed:
 			return
 		}
+		pacingShare := t.getPacingShare()
 		for _, open := range t.listConnections() {
 			if open.loopback == nil {
 				open.checkLiveness()
+				open.updateWriteInterval(pacingShare)
 			}
 		}
 	}

@@ -123,6 +123,13 @@ func (s *memoryStream) hasCapacity() bool {
 	return s.output.unreadBytes < pipeBytes
 }
 
+func (s *memoryStream) getMinRoundTrip() time.Duration {
+	network := s.input.network
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	return network.getConditionsLocked(s.input.route).Delay + network.getConditionsLocked(s.output.route).Delay
+}
+
 func (s *memoryStream) drawDeliveryCount() int {
 	network := s.input.network
 	network.mutex.Lock()

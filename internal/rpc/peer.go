@@ -25,6 +25,8 @@ type peer struct {
 	address       string
 	clients       [classCount]atomic.Pointer[client]
 	isUnreachable atomic.Bool
+	// isPaced is set while a shared connection has a write interval.
+	isPaced atomic.Bool
 	// lastProbe is measured from Transport.startTime.
 	lastProbe atomic.Int64
 	// transferredBytes is what the next TakeTransferredBytes returns.

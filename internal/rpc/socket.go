@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -161,6 +162,9 @@ func (s *socket) write(data []byte) error {
 func (s *socket) noteWrite(byteCount int) {
 	s.owner.liveness.hasTraffic.Store(true)
 	s.owner.countWrite(byteCount)
+	if s.owner.writeInterval.Load() > 0 {
+		s.owner.lastWriteTime.Store(int64(time.Since(s.owner.transport.startTime)))
+	}
 }
 
 // flushWithoutBlocking returns false if it leaves bytes for flush.

@@ -37,9 +37,12 @@ type Config struct {
 	// descriptors.Pool. Zero selects descriptors.DefaultLimit.
 	MaxHandshakes int
 	// While Memory is exhausted, each connection of those classes runs one blocking handler at a time. It may be nil.
-	Memory     *flow.Memory
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Memory *flow.Memory
+	// GetCPUUtilization returns the share of the machine's CPU time that is not idle, and is called from one goroutine.
+	// If it is nil, writes are never paced.
+	GetCPUUtilization func() float64
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
 }
 
 // Transport is one node's end of all its connections. It is safe for concurrent use.
@@ -57,6 +60,8 @@ type Transport struct {
 	refusalLog rate.Sometimes
 	// helloVersion is the protocol version that the transport's hellos name.
 	helloVersion uint32
+	// getCPUUtilization may be nil.
+	getCPUUtilization func() float64
 	// checkCaller is nil unless SetCallerCheck has set it.
 	checkCaller func(ctx context.Context, nodeID uint32, address string) error
 
@@ -72,6 +77,7 @@ type Transport struct {
 	delays  atomic.Pointer[map[string]time.Duration]
 	workers workerPool
 	batch   writeBatch
+	pacer   writePacer
 	// waiters belongs to the transport because a channel cannot leave its testing/synctest bubble.
 	waiters sync.Pool
 
@@ -118,6 +124,8 @@ func NewTransport(config Config) (*Transport, error) {
 	t.lastConnectionID.Store(rand.Uint64() >> 1)
 	t.workers.goroutines = &t.goroutines
 	t.waiters.New = func() any { return make(waiter, 1) }
+	t.getCPUUtilization, t.pacer.wake = config.GetCPUUtilization, make(chan struct{}, 1)
+	t.goroutines.Go(t.runPacer)
 	t.goroutines.Go(t.runLivenessChecks)
 	return t, nil
 }

@@ -1,6 +1,9 @@
 package socketio
 
 import (
+	"math"
+	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +21,20 @@ func DelayAcknowledgments(descriptor uintptr) {
 	var isQuick int32
 	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK,
 		uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0) // It affects only performance.
+}
+
+// GetMinRoundTrip returns the least round trip that TCP has measured in the last minutes, or 0 if it has none.
+func GetMinRoundTrip(socket syscall.RawConn) (roundTrip time.Duration) {
+	if socket == nil {
+		return 0
+	}
+	_ = socket.Control(func(descriptor uintptr) { // It fails only for a closed socket.
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil && info.Min_rtt != math.MaxUint32 {
+			roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
+		}
+	})
+	return roundTrip
 }
 
 // Poll returns those of events, and the failure events, that are pending on the socket.

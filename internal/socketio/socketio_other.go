@@ -4,6 +4,8 @@ package socketio
 
 import (
 	"errors"
+	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,6 +15,9 @@ func EnableDrainReports(uintptr) {}
 
 // DelayAcknowledgments has an effect only on Linux.
 func DelayAcknowledgments(uintptr) {}
+
+// GetMinRoundTrip returns 0, except on Linux.
+func GetMinRoundTrip(syscall.RawConn) time.Duration { return 0 }
 
 // Poll returns those of events, and the failure events, that are pending on the socket.
 func Poll(descriptor uintptr, events int16) int16 {

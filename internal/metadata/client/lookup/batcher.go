@@ -122,7 +122,11 @@ func (b *lookupBatcher) send(batch *recordBatch) {
 		default:
 			b.applyResponse(batch, request, response, now)
 			b.retryDelay.Store(0)
-			b.queue.RecordRoundTrip(now.Sub(batch.SendTime))
+			if b.transport.IsPacingWrites(address) {
+				b.queue.ResetQueueingDelay()
+			} else {
+				b.queue.RecordRoundTrip(now.Sub(batch.SendTime))
+			}
 			if b.isLeader() {
 				route.EndCall(true)
 			}

@@ -17,6 +17,8 @@ const (
 	testTimeout         = 40 * time.Minute
 	seedCount           = 200
 	simulationDirectory = "test/simulation"
+	// realSocketDirectory has tests with timeouts of 200 ms on real sockets, which fail if their process yields its core for longer.
+	realSocketDirectory = "internal/httpserver"
 	// maxQuickRaceTime is the recorded time under the race detector, about ten times the plain one, from which -quick omits a test.
 	maxQuickRaceTime = 40 * time.Second
 	// cpuTimePerThread gives a package one more thread for each such amount of recorded CPU time.
@@ -177,7 +179,7 @@ func newGoJob(suite string, binary testBinary, test string, arguments ...string)
 	return &job{
 		name: getJobName(suite, binary, test), suite: getJobName(suite, binary, ""),
 		command:   append([]string{binary.path, "-test.v=test2json", "-test.paniconexit0", fmt.Sprint("-test.timeout=", testTimeout)}, arguments...),
-		directory: binary.directory, threadCount: 1, parseOutput: parseGoOutput,
+		directory: binary.directory, threadCount: 1, parseOutput: parseGoOutput, isRealTime: binary.directory == realSocketDirectory,
 	}
 }
 

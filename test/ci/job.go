@@ -26,7 +26,7 @@ type job struct {
 	environment []string
 	// threadCount is the number of cores that the job occupies, unless it is a real-time job. It is 0 for builds and installations.
 	threadCount int
-	// isRealTime marks tests of real servers, which assert on timeouts of the wall clock.
+	// isRealTime marks tests of real servers or sockets, which assert on timeouts of the wall clock.
 	isRealTime bool
 	// parseOutput finds the results of the tests in the output, and is nil if the command runs no tests.
 	parseOutput func(output string) (tests []testResult, failureOutput string)

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	stolenCPUInterval = 2 * time.Second
-	// stolenCPUDecay gives the share a memory of about ten seconds.
-	stolenCPUDecay = 0.8
+	stolenCPUInterval = time.Second
+	// stolenCPUDecay gives the share a memory of about three seconds. A burst takes about ten to reach its peak.
+	stolenCPUDecay = 0.65
 	// minDemandedSeconds keeps a few clock ticks on an idle machine from giving a high share.
 	minDemandedSeconds = 0.5
 )

@@ -20,6 +20,8 @@ const (
 	partsPerCost    = 2
 	// Balancing by count sends a node at most maxLearnersPerNode snapshots at a time, each of which delays its other shards.
 	maxLearnersPerNode = 3
+	// Each plan adds the credit for one evacuation in nodesPerEvacuation nodes, at least one, up to that of maxEvacuationPlans plans.
+	nodesPerEvacuation, maxEvacuationPlans = 120, 8
 	// Under load, the limits of background changes are divided by yieldDivisor.
 	yieldDivisor         = 3
 	resizeRequestTimeout = 500 * time.Millisecond
@@ -34,6 +36,8 @@ type changeBudget struct {
 	backgroundRemaining int
 	// learnerLimit is maxLearnersPerNode, or less under load.
 	learnerLimit int
+	// evacuationCredit is the number of leaders that may leave starved nodes.
+	evacuationCredit int
 	// hasRefusedMerge is true if a merge has been refused since the last plan.
 	hasRefusedMerge bool
 }
@@ -46,6 +50,8 @@ func (b *changeBudget) refill(nodeCount int, isUnderLoad bool) {
 	b.limit = largeMoveCost * max(1, nodeCount/nodesPerMove)
 	b.remaining = b.limit + min(0, b.remaining)
 	b.backgroundRemaining, b.learnerLimit = b.limit/divisor, maxLearnersPerNode/divisor
+	evacuationCount := max(1, nodeCount/nodesPerEvacuation)
+	b.evacuationCredit = min(b.evacuationCredit+evacuationCount, maxEvacuationPlans*evacuationCount)
 }
 
 func (b *changeBudget) hasRoom(isBackground bool) bool {

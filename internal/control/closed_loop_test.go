@@ -25,12 +25,13 @@ const (
 // closedLoop feeds a controller's observations with the heartbeats of a model, which executes each action at once.
 type closedLoop struct {
 	*plannedCluster
-	config   Config
-	observed *observations
-	now      clock.Instant
-	random   *rand.Rand
-	backoffs map[topology.NodeID]*leaderBackoff
-	// stolenNoise is the greatest stolen share that a node reports by chance.
+	config       Config
+	observed     *observations
+	now          clock.Instant
+	random       *rand.Rand
+	backoffs     map[topology.NodeID]*leaderBackoff
+	stolenShares map[topology.NodeID]float64
+	// stolenNoise is the most that a node adds to its stolen share by chance.
 	stolenNoise float64
 	// maxSnapshotCount is the most voters that one plan has moved to one node.
 	maxSnapshotCount int
@@ -84,7 +85,7 @@ func (l *closedLoop) runPlans(planCount int) (moveCount int) {
 		}
 		for _, node := range l.clusterMap.Nodes {
 			heartbeat := &HeartbeatRequest{Registration: &Registration{Incarnation: 1}, Shards: reports[node.Id]}
-			heartbeat.StolenCpuShare = float32(l.stolenNoise * math.Pow(l.random.Float64(), 8))
+			heartbeat.StolenCpuShare = float32(l.stolenShares[node.Id] + l.stolenNoise*math.Pow(l.random.Float64(), 8))
 			l.backoffs[node.Id].describeTo(heartbeat, l.now)
 			if l.downtimes[node.Id] == 0 {
 				l.observed.recordHeartbeat(node.Id, heartbeat, l.now)

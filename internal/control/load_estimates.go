@@ -14,9 +14,9 @@ import (
 const (
 	// medianSampleCount samples, one for each plan, exclude a burst of up to 5 s.
 	medianSampleCount = 9
-	// A filtered value follows the median once that differs by minRelativeChange, and by the minimum of its quantity.
-	minRelativeChange                   = 0.25
-	minLoadChange, minStolenShareChange = 200, 0.1
+	// A filtered value follows the median once that differs by minRelativeChange, and by minLoadChange.
+	minRelativeChange = 0.25
+	minLoadChange     = 200
 	// A hot shard has settled settlePlanCount plans after the last change of its load.
 	settlePlanCount = 20
 	// A shard is hot from the split load divided by hotLoadDivisor, within minHotLoad and maxHotLoad key accesses a second.
@@ -38,11 +38,11 @@ type medianFilter struct {
 }
 
 // addSample reports whether the quantity has changed.
-func (f *medianFilter) addSample(sample, minChange float64) (hasChanged bool) {
+func (f *medianFilter) addSample(sample float64) (hasChanged bool) {
 	isFirstFullWindow := len(f.samples) == medianSampleCount-1
 	f.samples = append(f.samples[max(0, len(f.samples)+1-medianSampleCount):], sample)
 	median := findMedian(f.samples)
-	hasChanged = math.Abs(median-f.value) > max(minRelativeChange*f.value, minChange)
+	hasChanged = math.Abs(median-f.value) > max(minRelativeChange*f.value, minLoadChange)
 	if hasChanged {
 		// The older half precedes the change. A biased value would be corrected at a random time, and cause late moves.
 		f.value = findMedian(f.samples[len(f.samples)/2:])
@@ -50,6 +50,17 @@ func (f *medianFilter) addSample(sample, minChange float64) (hasChanged bool) {
 		f.value = median
 	}
 	return hasChanged
+}
+
+// getCurrentValue returns value, unless the last two samples are under half of it. A load that has moved to other keys
+// then frees its nodes before the new shards are placed. One such sample may be a stall of the leader.
+func (f *medianFilter) getCurrentValue() float64 {
+	if len(f.samples) >= 2 {
+		if recent := slices.Max(f.samples[len(f.samples)-2:]); recent < f.value/2 {
+			return recent
+		}
+	}
+	return f.value
 }
 
 func findMedian(samples []float64) float64 {
@@ -95,7 +106,7 @@ func (e *loadEstimates) updateLoads(shards []LedShard, directory []*topology.Sha
 			if shard.Report.Load == idleLoad {
 				sample = 0
 			}
-			if estimate.addSample(sample, minLoadChange) {
+			if estimate.addSample(sample) {
 				estimate.age = 0
 			}
 		}
@@ -109,7 +120,7 @@ func (e *loadEstimates) updateLoads(shards []LedShard, directory []*topology.Sha
 		estimate.wasHot = estimate.wasHot || isHot
 		e.shards[descriptor.Id] = estimate
 		e.currentLoad += sample
-		shards[index].load, shards[index].peakLoad, shards[index].isHot = estimate.value, estimate.peakLoad, isHot
+		shards[index].load, shards[index].peakLoad, shards[index].isHot = estimate.getCurrentValue(), estimate.peakLoad, isHot
 		shards[index].isSettled = estimate.wasHot && (!isHot || estimate.age > settlePlanCount)
 	}
 	e.clusterLoad = max(e.currentLoad, e.clusterLoad*clusterLoadDecay)

@@ -26,9 +26,8 @@ type observedNode struct {
 	lastSeen  clock.Instant
 	upSince   clock.Instant
 	// isInherited is true if the node was up for the previous controller, and has not been down or restarted since.
-	isInherited         bool
-	stolenShare         stolenShareEstimate
-	filteredStolenShare medianFilter
+	isInherited bool
+	stolenShare stolenShareEstimate
 }
 
 // observations is the controller's volatile state for one term. It does no I/O.
@@ -168,12 +167,11 @@ func (o *observations) planActions(snapshot *topology.Snapshot, now clock.Instan
 	o.updateStolenShares(snapshot)
 	for id, node := range o.nodes {
 		heartbeat := o.getHeartbeat(id, now)
-		node.filteredStolenShare.addSample(float64(heartbeat.GetStolenCpuShare()), minStolenShareChange)
-		o.nodes[id] = node
 		plan.conditions[id] = nodeCondition{
 			downtime:           o.getDowntime(id, now),
 			isStable:           o.isStable(id, now),
-			stolenCPUShare:     node.filteredStolenShare.value,
+			stolenCPUShare:     node.stolenShare.getLongForecast(),
+			isStarved:          node.stolenShare.isStarved,
 			declinesHotShards:  heartbeat.GetDeclinesHotShards(),
 			declinesColdShards: heartbeat.GetDeclinesColdShards(),
 			unreachableNodes:   heartbeat.GetUnreachableNodes(),

@@ -16,8 +16,9 @@ type nodeCondition struct {
 	downtime time.Duration
 	// isStable is true for a node that has been up long enough to be given optional work.
 	isStable bool
-	// stolenCPUShare is HeartbeatRequest.StolenCpuShare, filtered.
+	// stolenCPUShare is the long forecast, and isStarved the verdict, of stolenShareEstimate.
 	stolenCPUShare float64
+	isStarved      bool
 	// declinesHotShards and declinesColdShards are those of HeartbeatRequest.
 	declinesHotShards, declinesColdShards bool
 	// unreachableNodes are the nodes that this one cannot dial.
@@ -80,8 +81,8 @@ type planner struct {
 	budget changeBudget
 
 	voters, leaders roleWeights
-	// medianStolenShare is over the stable nodes.
-	medianStolenShare float64
+	// medianHotLoad and highestLoad are over the hot shards.
+	medianHotLoad, highestLoad float64
 	// decliningNodeCount counts the nodes with declinesHotShards.
 	decliningNodeCount, storeNodeCount int
 	// learnerCounts has the number of snapshots that each node is receiving, or is about to.
@@ -91,7 +92,8 @@ type planner struct {
 // sumWeights describes the cluster before the plan.
 func (p *planner) sumWeights() {
 	p.voters, p.leaders, p.learnerCounts = roleWeights{}, roleWeights{}, map[topology.NodeID]int{}
-	p.medianStolenShare, p.storeNodeCount = p.findMedianStolenShare(), countStoreNodes(p.snapshot)
+	p.storeNodeCount = countStoreNodes(p.snapshot)
+	p.measureHotShards()
 	for _, condition := range p.conditions {
 		if condition.declinesHotShards {
 			p.decliningNodeCount++
@@ -162,6 +164,7 @@ func (p *planner) planActions() map[topology.NodeID][]*ShardAction {
 			}
 		}
 	}
+	planMoves(p.shards, p.planEvacuation, nil)
 	hotCount := sort.Search(len(p.shards), func(index int) bool { return !p.shards[index].isHot })
 	planMoves(p.shards[:hotCount], func(shard LedShard, _ weightSummaries) *ShardAction {
 		return p.planSequence(shard, leaderSummaries, voterSummaries)
@@ -298,14 +301,21 @@ func (p *planner) chooseLeader(shard LedShard) *topology.Node {
 
 // planLeaderMove leaves the root shard where it is, because a new controller has no estimates.
 func (p *planner) planLeaderMove(shard LedShard, summaries weightSummaries) *ShardAction {
-	weight := p.getSlowdown(shard.Leader, shard) * p.leaders.getSourceWeight(shard.Leader, shard)
-	summary := summaries[""]
+	weight, summary := p.leaders.getSourceWeight(shard.Leader, shard), summaries[""]
 	if shard.Report.Shard.Id == topology.RootShardID || !summary.isExcessive(weight, shard) {
 		return nil
 	}
+	if shard.isHot && weight <= min(p.highestLoad, tolerableShardCount*p.medianHotLoad) {
+		return nil
+	}
 	target := p.chooseLeader(shard)
-	if target == nil || p.declinesLeadership(target.Id, shard) || p.leaders.worsensLoads(shard.Leader, target.Id, shard) ||
-		weight-p.predictLeaderWeight(target.Id, shard) <= summary.getMinImbalance(shard)-shard.getWeight() {
+	if target == nil || p.declinesLeadership(target.Id, shard) || p.leaders.worsensLoads(shard.Leader, target.Id, shard) {
+		return nil
+	}
+	// Stolen CPU can prevent a move, but is too noisy to cause one.
+	targetWeight := p.leaders.getWeight(target.Id, shard) + shard.getWeight()
+	targetWeight *= max(1, p.getSlowdown(target.Id, shard)/p.getSlowdown(shard.Leader, shard))
+	if weight-targetWeight <= summary.getMinImbalance(shard)-shard.getWeight() {
 		return nil
 	}
 	return &ShardAction{TargetStore: target.StoreId}

@@ -33,13 +33,12 @@ func newRegistrations(nodesPerZone int, zones ...string) []*Registration {
 
 // plannedCluster executes the planner's actions instantly.
 type plannedCluster struct {
-	t            require.TestingT
-	clusterMap   *topology.Map
-	leaders      map[topology.ShardID]topology.NodeID
-	downtimes    map[topology.NodeID]time.Duration
-	roundCount   int
-	stolenShares map[topology.NodeID]float64
-	loads        map[topology.ShardID]float64
+	t          require.TestingT
+	clusterMap *topology.Map
+	leaders    map[topology.ShardID]topology.NodeID
+	downtimes  map[topology.NodeID]time.Duration
+	roundCount int
+	loads      map[topology.ShardID]float64
 }
 
 func newPlannedCluster(t require.TestingT, nodesPerZone, shardCount int) *plannedCluster {
@@ -53,7 +52,7 @@ func newPlannedCluster(t require.TestingT, nodesPerZone, shardCount int) *planne
 func newPlannedClusterWithKeys(t require.TestingT, nodesPerZone int, splitKeys [][]byte) *plannedCluster {
 	clusterMap, err := buildInitialMap(newRegistrations(nodesPerZone, "a", "b", "c"), splitKeys)
 	require.NoError(t, err)
-	cluster := &plannedCluster{t, clusterMap, map[topology.ShardID]topology.NodeID{}, map[topology.NodeID]time.Duration{}, 0, nil, map[topology.ShardID]float64{}}
+	cluster := &plannedCluster{t, clusterMap, map[topology.ShardID]topology.NodeID{}, map[topology.NodeID]time.Duration{}, 0, map[topology.ShardID]float64{}}
 	for _, shard := range clusterMap.Shards {
 		cluster.leaders[shard.Id] = topology.GetStoreNode(shard.Voters[0])
 	}
@@ -63,7 +62,7 @@ func newPlannedClusterWithKeys(t require.TestingT, nodesPerZone int, splitKeys [
 func (c *plannedCluster) newPlanner() *planner {
 	plan := &planner{snapshot: topology.NewSnapshot(c.clusterMap), voterGracePeriod: time.Minute, conditions: map[topology.NodeID]nodeCondition{}}
 	for _, node := range c.clusterMap.Nodes {
-		plan.conditions[node.Id] = nodeCondition{downtime: c.downtimes[node.Id], isStable: c.downtimes[node.Id] == 0, stolenCPUShare: c.stolenShares[node.Id]}
+		plan.conditions[node.Id] = nodeCondition{downtime: c.downtimes[node.Id], isStable: c.downtimes[node.Id] == 0}
 	}
 	for _, shard := range c.clusterMap.Shards {
 		live := slices.DeleteFunc(slices.Clone(shard.Voters), func(voter topology.StoreID) bool {
@@ -255,7 +254,7 @@ func TestPlannerLevelsLeadersAndVotersByLoad(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(leaderLoads))), 1.25*cluster.loads[30], "the hottest shard is a lower bound")
-	require.Less(t, slices.Max(slices.Collect(maps.Values(voterLoads))), 1.25*totalLoad*9/36)
+	require.Less(t, slices.Max(slices.Collect(maps.Values(voterLoads))), 1.6*totalLoad*9/36, "1.5 deviations of a random placement")
 
 	for shard := range cluster.loads {
 		cluster.loads[shard] *= 0.97 + 0.06*float64(shard%2)
@@ -273,8 +272,12 @@ func TestLoadEstimateOutlastsALeaderChangeButNotASplit(t *testing.T) {
 	require.Zero(t, updateLoad("z", 1))
 	require.Equal(t, 8000.0, updateLoad("z", 8000))
 	require.Equal(t, 8000.0, updateLoad("z", 0), "a new leader has no measurement")
-	require.Equal(t, 8000.0, updateLoad("z", 8100))
+	for range medianSampleCount {
+		require.InDelta(t, 8000, updateLoad("z", 8100), 100)
+	}
 	require.Greater(t, updateLoad("z", 1), 6000.0, "the clients pause")
+	require.Zero(t, updateLoad("z", 1), "the load has gone")
+	require.InDelta(t, 8000, updateLoad("z", 8000), 100)
 	require.Equal(t, 1000.0, updateLoad("m", 1000))
 	require.Greater(t, estimates.clusterLoad, 7000.0, "the other parts have no measurement yet")
 }
@@ -297,20 +300,6 @@ func TestShardsWithoutALeaderCountTowardsTheVoters(t *testing.T) {
 			require.False(t, slices.ContainsFunc(actions, func(action *ShardAction) bool { return action.ReplacedStore != 0 }))
 		}
 	}
-}
-
-func TestHotLeaderLeavesOnlyAMachineWithMoreStolenCPUThanOthers(t *testing.T) {
-	cluster := newPlannedCluster(t, 3, 4)
-	cluster.loads[3], cluster.loads[4], cluster.stolenShares = 5000, 5000, map[topology.NodeID]float64{}
-	cluster.converge()
-	for _, node := range cluster.clusterMap.Nodes {
-		cluster.stolenShares[node.Id] = 0.3
-	}
-	require.Zero(t, cluster.converge())
-	slowNode := cluster.leaders[3]
-	cluster.stolenShares[slowNode] = 0.5
-	require.Equal(t, 1, cluster.converge())
-	require.NotContains(t, []topology.NodeID{slowNode, cluster.leaders[4]}, cluster.leaders[3])
 }
 
 func TestBalancingGivesNoLeadershipToASlowVoter(t *testing.T) {

@@ -47,6 +47,9 @@ const (
 	partLoadShare      = 0.75
 	minPartSampleCount = 12
 	splitPause         = 50 * time.Millisecond
+	// Up to twice the split load, the mean of about meanLoadIntervalCount intervals must exceed it too. The backlog
+	// after a stall of the leader would otherwise split the shard.
+	meanLoadIntervalCount = 4
 	// scanLoad is the load of one listing, in accesses of single keys.
 	scanLoad = 15
 	// A load below minHotLoad is reported in multiples of coldLoadResolution, with idleLoad in place of 0.
@@ -121,6 +124,8 @@ type shardHistory struct {
 	// load is that of the previous interval, in key accesses a second, if isMeasured.
 	load       float64
 	isMeasured bool
+	// meanLoad is the moving average of load.
+	meanLoad float64
 	// intervalStart is when the replica's load was last taken.
 	intervalStart time.Time
 }
@@ -144,7 +149,11 @@ type resize struct {
 }
 
 func (h *shardHistory) planResize(config ResizeConfig, snapshot *topology.Snapshot, clusterLoad float64, status journal.Status, load journal.Load) resize {
-	h.load, h.isMeasured = float64(load.KeyCount+scanLoad*load.ScanCount)/config.Interval.Seconds(), true
+	h.load = float64(load.KeyCount+scanLoad*load.ScanCount) / config.Interval.Seconds()
+	if !h.isMeasured {
+		h.meanLoad, h.isMeasured = h.load, true
+	}
+	h.meanLoad += (h.load - h.meanLoad) / meanLoadIntervalCount
 	shard, size := status.Shard, measureCluster(snapshot)
 	previousKeys, splitLoad := h.hotKeys, config.getSplitLoad(size, max(clusterLoad, h.load))
 	hasKeyLoad := float64(load.KeyCount) >= min(minSplitKeyCount, splitLoad*config.Interval.Seconds())
@@ -155,12 +164,13 @@ func (h *shardHistory) planResize(config ResizeConfig, snapshot *topology.Snapsh
 		h.coldFor = 0
 	}
 	isExtentShard := keys.GetExtentSpan().Contains(shard.StartKey)
+	isSustained := h.meanLoad > splitLoad || h.load > 2*splitLoad
 	splitKeys := findSplitKeys(previousKeys, h.hotKeys, h.load/splitLoad)
 	switch {
 	case shard.Id == topology.RootShardID:
 	case status.SizeBytes > config.SplitBytes:
 		return resize{isSplitBySize: true}
-	case len(splitKeys) > 0 && !isExtentShard:
+	case len(splitKeys) > 0 && !isExtentShard && isSustained:
 		// An overloaded leader always has a follower that lags. The journal requires enough that do not.
 		return resize{splitKeys: splitKeys}
 	case len(listCaughtUpVoters(status))+1 < topology.ZoneCount*topology.VotersPerZone:

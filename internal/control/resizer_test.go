@@ -101,6 +101,16 @@ func TestHotShardSplitsOnlyIfThatDividesTheLoad(t *testing.T) {
 	}
 }
 
+func TestBacklogAfterAStallSplitsNoShard(t *testing.T) {
+	f, load := newResizeFixture(t), makeHotLoad(0, 1)
+	for _, load.KeyCount = range []uint64{50_000, 50_000, 0, 75_000, 75_000, 50_000} {
+		require.Equal(t, resize{}, f.plan(load))
+	}
+	load.KeyCount = 80_000
+	f.plan(load)
+	require.Equal(t, resize{splitKeys: makeKeys("0050")}, f.plan(load), "the split load is 60,000")
+}
+
 func TestListingsWithFewKeyAccessesSplitNoShard(t *testing.T) {
 	f, load := newResizeFixture(t), journal.Load{KeyCount: 10, ScanCount: 1_000_000, Keys: makeHotLoad(0, 1).Keys[:10]}
 	f.plan(load)

@@ -33,7 +33,31 @@ func TestNodesLearnTheForecastsOfStolenCPU(t *testing.T) {
 	}
 	runPlans(stolenMeanPlanCount, 0.6, 0.05, 0.05)
 	runPlans(1, 0, 0.65, 0.05)
-	for index, expected := range []float64{0.3, 0.35, 0} {
+	for index, expected := range []float64{0.2, 0.45, 0} {
 		require.InDelta(t, expected, view.GetStolenCPUShare(clusterMap.Nodes[index].Id), 0.001)
 	}
+}
+
+func TestLoadedShardsLeaveOnlyAMachineWithMoreStolenCPUThanOthers(t *testing.T) {
+	runClosedLoop(t, func(t *testing.T, loop *closedLoop) {
+		loop.config.SplitLoad = 0
+		hotShard, coldShard := firstObjectShard+10, firstObjectShard+20
+		loop.loads[hotShard], loop.loads[coldShard], loop.stolenShares = 5000, 800, map[topology.NodeID]float64{}
+		loop.requireRest(t, plansPerMinute/2)
+		for _, node := range loop.clusterMap.Nodes {
+			loop.stolenShares[node.Id] = 0.3
+		}
+		require.Zero(t, loop.runPlans(plansPerMinute))
+		starvedNodes := []topology.NodeID{loop.leaders[hotShard], loop.leaders[coldShard]}
+		for _, node := range starvedNodes {
+			loop.stolenShares[node] = 0.7
+		}
+		loop.runPlans(1)
+		require.NotContains(t, starvedNodes, loop.leaders[hotShard])
+		require.NotContains(t, starvedNodes, loop.leaders[coldShard])
+		for _, node := range starvedNodes {
+			loop.stolenShares[node] = 0.3
+		}
+		loop.requireRest(t, 5)
+	})
 }

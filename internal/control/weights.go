@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -19,12 +20,13 @@ const (
 	voterGainFactor = 2
 	// Counts may also differ by countTolerance of their mean.
 	countTolerance = 1.0 / 8
-	// A hot shard leaves only a node whose load exceeds the mean by excessFactor, unless a node has under deficitFactor of the mean.
+	// A hot leader leaves only a node whose load exceeds the mean by excessFactor, unless a node has under deficitFactor of the mean.
 	excessFactor, deficitFactor = 1.15, 0.5
-	// A hot shard weighs more on a leader that has more CPU stolen than the median node: by a factor that rises from 1
-	// at an excess of minStolenExcess to maxSlowdown at maxStolenExcess. Every request waits for a leader, but for no single follower.
-	minStolenExcess, maxStolenExcess = 0.1, 0.4
-	maxSlowdown                      = 4
+	// Nor does a hot leader leave a node that has no more load than the hottest shard, and than tolerableShardCount median ones.
+	tolerableShardCount = 2
+	// Random placement would give the loads of the nodes' voters some standard deviation. A voter of a hot shard leaves only a node
+	// that is excessDeviations of those above the mean, unless a node is deficitDeviations below it.
+	excessDeviations, deficitDeviations = 1.5, 2.5
 )
 
 // weight is what some shards cost a node. Each shard is part of both sums, so it changes neither by becoming hot or cold.
@@ -96,36 +98,29 @@ func (r roleWeights) worsensLoads(source, target topology.NodeID, shard LedShard
 	return !shard.isHot && shard.peakLoad > 0 && r[target].peakLoad+shard.peakLoad > r[source].peakLoad
 }
 
-func (p *planner) findMedianStolenShare() float64 {
-	var shares []float64
-	for _, condition := range p.conditions {
-		if condition.isStable {
-			shares = append(shares, condition.stolenCPUShare)
+func (p *planner) measureHotShards() {
+	var loads []float64
+	for _, shard := range p.shards {
+		if shard.isHot {
+			loads = append(loads, shard.load)
 		}
 	}
-	if len(shares) == 0 {
-		return 0
+	if len(loads) > 0 {
+		p.medianHotLoad, p.highestLoad = findMedian(loads), slices.Max(loads)
 	}
-	return findMedian(shares)
 }
 
-// getSlowdown returns the factor of the weight of shard as a leader on node.
-func (p *planner) getSlowdown(node topology.NodeID, shard LedShard) float64 {
-	excess := min(p.conditions[node].stolenCPUShare-p.medianStolenShare, maxStolenExcess)
-	if !shard.isHot || excess < minStolenExcess {
-		return 1
-	}
-	return 1 + (maxSlowdown-1)*(excess-minStolenExcess)/(maxStolenExcess-minStolenExcess)
+// predictLeaderLoad returns the weighted load of node once it also leads shard.
+func (p *planner) predictLeaderLoad(node topology.NodeID, shard LedShard) float64 {
+	return p.getSlowdown(node, shard) * (p.leaders[node].load + shard.load)
 }
 
-// predictLeaderWeight returns the weight of node once it also leads shard.
-func (p *planner) predictLeaderWeight(node topology.NodeID, shard LedShard) float64 {
-	return p.getSlowdown(node, shard) * (p.leaders.getWeight(node, shard) + shard.getWeight())
-}
-
-// declinesLeadership reports whether node has recently been a slow leader. If more than a zone's share of the nodes have,
-// the cause is the load, and hot shards need them all.
+// declinesLeadership reports whether node is starved, or has recently been a slow leader. If more than a zone's share of
+// the nodes have been, the cause is the load, and hot shards need them all.
 func (p *planner) declinesLeadership(node topology.NodeID, shard LedShard) bool {
+	if p.conditions[node].isStarved {
+		return true
+	}
 	if shard.isHot {
 		return p.conditions[node].declinesHotShards && p.decliningNodeCount*topology.ZoneCount <= p.storeNodeCount
 	}
@@ -136,9 +131,9 @@ func (p *planner) isBetterLeader(left, right topology.NodeID, shard LedShard) bo
 	if leftDeclines := p.declinesLeadership(left, shard); leftDeclines != p.declinesLeadership(right, shard) {
 		return !leftDeclines
 	}
-	leftWeight, rightWeight := p.predictLeaderWeight(left, shard), p.predictLeaderWeight(right, shard)
-	if shard.isHot && leftWeight != rightWeight {
-		return leftWeight < rightWeight
+	leftLoad, rightLoad := p.predictLeaderLoad(left, shard), p.predictLeaderLoad(right, shard)
+	if (shard.isHot || p.conditions[shard.Leader].isStarved) && leftLoad != rightLoad {
+		return leftLoad < rightLoad
 	}
 	return p.leaders.isBetterTarget(shard.Leader, left, right, shard)
 }
@@ -151,6 +146,8 @@ type weightSummary struct {
 	isOfVoters bool
 	// minGain is the least that the move of a hot shard must take off the greater of the two loads.
 	minGain float64
+	// medianHotLoad is that of the planner.
+	medianHotLoad float64
 }
 
 // weightSummaries is indexed by zone for voters, and has only the key "" for leaders.
@@ -174,7 +171,7 @@ func (p *planner) summarizeWeights(weights roleWeights, isOfVoters bool) weightS
 			summary.least = weight{load: math.Inf(1), count: math.Inf(1)}
 		}
 		summaries[zone] = weightSummary{
-			nodeCount: summary.nodeCount + 1, isOfVoters: isOfVoters, minGain: minGain,
+			nodeCount: summary.nodeCount + 1, isOfVoters: isOfVoters, minGain: minGain, medianHotLoad: p.medianHotLoad,
 			total: weight{load: summary.total.load + actual.load, count: summary.total.count + actual.count},
 			least: weight{load: min(summary.least.load, actual.load), count: min(summary.least.count, actual.count)},
 		}
@@ -184,12 +181,15 @@ func (p *planner) summarizeWeights(weights roleWeights, isOfVoters bool) weightS
 
 // getMinImbalance returns the difference between two nodes above which a move of shard is worth its cost.
 func (s weightSummary) getMinImbalance(shard LedShard) float64 {
-	factor := imbalanceFactor
+	factor, meanCount := imbalanceFactor, s.total.count/float64(max(1, s.nodeCount))
 	if !shard.isHot {
-		factor = max(factor, countTolerance*s.total.count/float64(max(1, s.nodeCount)))
+		factor = max(factor, countTolerance*meanCount)
 	}
 	if shard.isSettled && (s.isOfVoters || !shard.isHot) {
 		factor += settledMargin
+	}
+	if shard.isSettled && !shard.isHot { // The splits of a moving load make the counts vary by about this much.
+		factor += math.Sqrt(meanCount)
 	}
 	if shard.isHot {
 		return max(factor*shard.load, shard.load+s.minGain)
@@ -204,5 +204,9 @@ func (s weightSummary) isExcessive(nodeWeight float64, shard LedShard) bool {
 		return false
 	}
 	meanLoad := s.total.load / float64(s.nodeCount)
+	if s.isOfVoters && shard.isHot {
+		deviation := math.Sqrt(meanLoad * s.medianHotLoad)
+		return nodeWeight > meanLoad+excessDeviations*deviation || nodeWeight > meanLoad && least < meanLoad-deficitDeviations*deviation
+	}
 	return !shard.isHot || nodeWeight > excessFactor*meanLoad || nodeWeight > meanLoad && least < deficitFactor*meanLoad
 }

@@ -72,6 +72,7 @@ type Client struct {
 	transport *rpc.Transport
 	view      *topology.View
 	throttle  *flow.Throttle
+	isRepair  bool
 }
 
 // NewClient returns a client that finds disks in view.
@@ -83,6 +84,15 @@ func NewClient(transport *rpc.Transport, view *topology.View) *Client {
 func (c *Client) WithThrottle(throttle *flow.Throttle) *Client {
 	return &Client{transport: c.transport, view: c.view, throttle: throttle}
 }
+
+// WithRepairRate returns a client whose restores and background reads have the rate of repair on every node, if isRepair.
+func (c *Client) WithRepairRate(isRepair bool) *Client {
+	client := *c
+	client.isRepair = isRepair
+	return &client
+}
+
+func (c *Client) getLimiter() flow.Limiter { return c.throttle.GetLimiter(c.isRepair) }
 
 // FindAddress returns the address of the node that has disk, or "".
 func (c *Client) FindAddress(disk topology.DiskID) string {
@@ -178,6 +188,7 @@ type RestoreStep struct {
 // error matches ErrUnitSkipped or a step has HasFailedOverwrite.
 func (c *Client) Restore(ctx context.Context, request *RestoreRequest, onProgress func(RestoreStep)) (uint64, error) {
 	request = request.CloneVT()
+	request.IsRepair = c.isRepair
 	var skipped, skipCause error
 	for request.Offset < request.Length {
 		response, err := CallDisk(ctx, c, RestoreMethod, request.Disk, request, restoreTimeout)
@@ -257,12 +268,12 @@ func (c *Client) OpenSources(id ID, disks []topology.DiskID) []*ScanSource {
 	var sources []*ScanSource
 	for _, disk := range disks {
 		sources = append(sources, &ScanSource{
-			GetWindowSize: c.throttle.GetTransferSize, maxAhead: maxWindowsAhead,
+			GetWindowSize: c.getLimiter().GetTransferSize, maxAhead: maxWindowsAhead,
 			Read: func(ctx context.Context, offset uint64, length int) ([]byte, error) {
-				if err := c.throttle.Wait(ctx, flow.DirectionIn, length); err != nil {
+				if err := c.getLimiter().Wait(ctx, flow.DirectionIn, length); err != nil {
 					return nil, err
 				}
-				request := &ReadRequest{Disk: disk, ExtentId: uint64(id), Offset: offset, Length: uint32(length), Background: true}
+				request := &ReadRequest{Disk: disk, ExtentId: uint64(id), Offset: offset, Length: uint32(length), Background: true, IsRepair: c.isRepair}
 				response, err := CallDisk(ctx, c, method, disk, request, BackgroundReadTimeout)
 				return response.GetData(), err
 			},

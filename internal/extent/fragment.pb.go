@@ -110,6 +110,8 @@ type FragmentRequest struct {
 	IsForClient bool `protobuf:"varint,12,opt,name=is_for_client,json=isForClient,proto3" json:"is_for_client,omitempty"`
 	// Write: the disk has a replica of the extent, or that has Row.is_expanded. It admits more of the disk's reserve.
 	ReturnsSpace bool `protobuf:"varint,13,opt,name=returns_space,json=returnsSpace,proto3" json:"returns_space,omitempty"`
+	// Restore, and a background Read or Combine: as in RestoreRequest.
+	IsRepair bool `protobuf:"varint,14,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
 	// Write.
 	Data          []byte `protobuf:"bytes,15,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -233,6 +235,13 @@ func (x *FragmentRequest) GetIsForClient() bool {
 func (x *FragmentRequest) GetReturnsSpace() bool {
 	if x != nil {
 		return x.ReturnsSpace
+	}
+	return false
+}
+
+func (x *FragmentRequest) GetIsRepair() bool {
+	if x != nil {
+		return x.IsRepair
 	}
 	return false
 }
@@ -519,7 +528,7 @@ const file_internal_extent_fragment_proto_rawDesc = "" +
 	"\x03set\x18\x01 \x01(\v2\x18.tyto.extent.FragmentSetR\x03set\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x03 \x01(\bR\tisPartial\"\xf9\x03\n" +
+	"is_partial\x18\x03 \x01(\bR\tisPartial\"\x96\x04\n" +
 	"\x0fFragmentRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12-\n" +
 	"\x04file\x18\x02 \x01(\v2\x19.tyto.extent.FragmentFileR\x04file\x12\x16\n" +
@@ -536,7 +545,8 @@ const file_internal_extent_fragment_proto_rawDesc = "" +
 	" \x01(\rR\x0equeueTimeoutMs\x12\x19\n" +
 	"\bis_large\x18\v \x01(\bR\aisLarge\x12\"\n" +
 	"\ris_for_client\x18\f \x01(\bR\visForClient\x12#\n" +
-	"\rreturns_space\x18\r \x01(\bR\freturnsSpace\x12\x12\n" +
+	"\rreturns_space\x18\r \x01(\bR\freturnsSpace\x12\x1b\n" +
+	"\tis_repair\x18\x0e \x01(\bR\bisRepair\x12\x12\n" +
 	"\x04data\x18\x0f \x01(\fR\x04dataB\v\n" +
 	"\t_checksum\"N\n" +
 	"\n" +

@@ -60,6 +60,7 @@ func (c *Client) FinishFragment(ctx context.Context, set *FragmentSet, fragment 
 // hasDamage. With a nil error the file is intact and durable.
 func (c *Client) RestoreFragment(ctx context.Context, encoding *Encoding, fragment *Fragment) (hasDamage bool, err error) {
 	request := newFragmentRequest(encoding.Set, fragment)
+	request.IsRepair = c.isRepair
 	if request.Sources = encoding.Fragments; int(fragment.Index) < len(encoding.Checksums) {
 		request.Checksum = &encoding.Checksums[fragment.Index]
 	}

@@ -372,6 +372,7 @@ func (f *fragmentFetch) sendRequest(ctx context.Context, fragment *Fragment) err
 func (r *FragmentReader) newRequest(fragment *Fragment, piece fragmentRange, queueTimeout time.Duration) *FragmentRequest {
 	request := newFragmentRequest(r.Set, fragment)
 	request.Offset, request.Length, request.IsLarge = piece.offset, uint32(piece.length), r.Class == rpc.ClassBulk
+	request.IsRepair = r.Client.isRepair
 	if request.Background = r.Class == rpc.ClassBackground; !request.Background {
 		request.QueueTimeoutMs = uint32(queueTimeout.Milliseconds())
 	}
@@ -387,7 +388,7 @@ func (r *FragmentReader) startCall(
 ) error {
 	length, slice, sources := int(request.Length), request.Slice, request.Sources
 	if request.Background {
-		if err := r.Client.throttle.Wait(ctx, flow.DirectionIn, length); err != nil {
+		if err := r.Client.getLimiter().Wait(ctx, flow.DirectionIn, length); err != nil {
 			return err
 		}
 	}

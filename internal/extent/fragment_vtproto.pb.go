@@ -54,6 +54,7 @@ func (m *FragmentRequest) CloneVT() *FragmentRequest {
 	r.IsLarge = m.IsLarge
 	r.IsForClient = m.IsForClient
 	r.ReturnsSpace = m.ReturnsSpace
+	r.IsRepair = m.IsRepair
 	if rhs := m.Checksum; rhs != nil {
 		tmpVal := *rhs
 		r.Checksum = &tmpVal
@@ -276,6 +277,9 @@ func (this *FragmentRequest) EqualVT(that *FragmentRequest) bool {
 		return false
 	}
 	if this.ReturnsSpace != that.ReturnsSpace {
+		return false
+	}
+	if this.IsRepair != that.IsRepair {
 		return false
 	}
 	if string(this.Data) != string(that.Data) {
@@ -531,6 +535,16 @@ func (m *FragmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Data)))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.IsRepair {
+		i--
+		if m.IsRepair {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.ReturnsSpace {
 		i--
@@ -971,6 +985,9 @@ func (m *FragmentRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.ReturnsSpace {
+		n += 2
+	}
+	if m.IsRepair {
 		n += 2
 	}
 	l = len(m.Data)
@@ -1575,6 +1592,26 @@ func (m *FragmentRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReturnsSpace = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRepair", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRepair = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Data", wireType)
@@ -2744,6 +2781,26 @@ func (m *FragmentRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ReturnsSpace = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRepair", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRepair = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Data", wireType)

@@ -146,6 +146,7 @@ func (s *FragmentSet) addTerms(sum []byte, piece fragmentRange, inputIndexes []u
 // CombineFragments is the receiver's part of a group. It passes the sum to consume, which must not retain it, or returns an
 // error and possibly its source. limiter bounds the inputs of clients' requests.
 func (c *Client) CombineFragments(ctx context.Context, request *FragmentRequest, limiter *DecodeLimiter, consume func(sum []byte)) (failedSource *Fragment, err error) {
+	c = c.WithRepairRate(request.IsRepair)
 	reader, timeout := c.NewBackgroundReader(request.File.Set, request.Sources), BackgroundReadTimeout
 	if request.IsForClient {
 		if reader.Class, timeout = rpc.ClassData, min(timeout, time.Duration(request.QueueTimeoutMs)*time.Millisecond); request.IsLarge {
@@ -167,7 +168,7 @@ func (c *Client) CombineFragments(ctx context.Context, request *FragmentRequest,
 		return failures[0].fragment, errors.Join(ErrUnavailable, failures[0].err)
 	}
 	if err == nil && !request.IsForClient {
-		err = c.throttle.Wait(ctx, flow.DirectionOut, piece.length)
+		err = c.getLimiter().Wait(ctx, flow.DirectionOut, piece.length)
 	}
 	if err == nil {
 		consume(sum)

@@ -275,7 +275,9 @@ type ReadRequest struct {
 	// If not 0, a read that has not reached the device in this time gets STATUS_BUSY. A node of protocol version 3 waits.
 	QueueTimeoutMs uint32 `protobuf:"varint,20,opt,name=queue_timeout_ms,json=queueTimeoutMs,proto3" json:"queue_timeout_ms,omitempty"`
 	// The read is part of a long download, so it yields to small reads whatever its own length.
-	IsLarge       bool `protobuf:"varint,21,opt,name=is_large,json=isLarge,proto3" json:"is_large,omitempty"`
+	IsLarge bool `protobuf:"varint,21,opt,name=is_large,json=isLarge,proto3" json:"is_large,omitempty"`
+	// With background: as in RestoreRequest.
+	IsRepair      bool `protobuf:"varint,22,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +389,13 @@ func (x *ReadRequest) GetIsLarge() bool {
 	return false
 }
 
+func (x *ReadRequest) GetIsRepair() bool {
+	if x != nil {
+		return x.IsRepair
+	}
+	return false
+}
+
 type ReplicaRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Disk     uint32                 `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"`
@@ -463,8 +472,10 @@ type RestoreRequest struct {
 	SkipBelow uint64 `protobuf:"varint,6,opt,name=skip_below,json=skipBelow,proto3" json:"skip_below,omitempty"`
 	// A range that cannot be read back after its overwrite sets has_failed_overwrite instead of failing the request.
 	ToleratesFailedOverwrite bool `protobuf:"varint,7,opt,name=tolerates_failed_overwrite,json=toleratesFailedOverwrite,proto3" json:"tolerates_failed_overwrite,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The extent lacks copies, so the bytes move at the guaranteed rate of repair. A node of protocol version 4 has no such rate.
+	IsRepair      bool `protobuf:"varint,8,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
@@ -542,6 +553,13 @@ func (x *RestoreRequest) GetSkipBelow() uint64 {
 func (x *RestoreRequest) GetToleratesFailedOverwrite() bool {
 	if x != nil {
 		return x.ToleratesFailedOverwrite
+	}
+	return false
+}
+
+func (x *RestoreRequest) GetIsRepair() bool {
+	if x != nil {
+		return x.IsRepair
 	}
 	return false
 }
@@ -787,7 +805,7 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"relayToken\x12\x12\n" +
 	"\x04data\x18\x0f \x01(\fR\x04data\"*\n" +
 	"\x12RelayResultRequest\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\x06R\x05token\"\xd3\x02\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\"\xf0\x02\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12\x16\n" +
@@ -803,11 +821,12 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"sliceStart\x12!\n" +
 	"\fslice_length\x18\t \x01(\rR\vsliceLength\x12(\n" +
 	"\x10queue_timeout_ms\x18\x14 \x01(\rR\x0equeueTimeoutMs\x12\x19\n" +
-	"\bis_large\x18\x15 \x01(\bR\aisLarge\"l\n" +
+	"\bis_large\x18\x15 \x01(\bR\aisLarge\x12\x1b\n" +
+	"\tis_repair\x18\x16 \x01(\bR\bisRepair\"l\n" +
 	"\x0eReplicaRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12)\n" +
-	"\x10deletable_length\x18\x03 \x01(\x04R\x0fdeletableLength\"\xe8\x01\n" +
+	"\x10deletable_length\x18\x03 \x01(\x04R\x0fdeletableLength\"\x85\x02\n" +
 	"\x0eRestoreRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12\x16\n" +
@@ -816,7 +835,8 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"\asources\x18\x05 \x03(\rR\asources\x12\x1d\n" +
 	"\n" +
 	"skip_below\x18\x06 \x01(\x04R\tskipBelow\x12<\n" +
-	"\x1atolerates_failed_overwrite\x18\a \x01(\bR\x18toleratesFailedOverwrite\"\xec\x02\n" +
+	"\x1atolerates_failed_overwrite\x18\a \x01(\bR\x18toleratesFailedOverwrite\x12\x1b\n" +
+	"\tis_repair\x18\b \x01(\bR\bisRepair\"\xec\x02\n" +
 	"\x0fReplicaResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.tyto.extent.StatusR\x06status\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +

@@ -81,6 +81,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.SliceLength = m.SliceLength
 	r.QueueTimeoutMs = m.QueueTimeoutMs
 	r.IsLarge = m.IsLarge
+	r.IsRepair = m.IsRepair
 	if rhs := m.WriteId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -127,6 +128,7 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 	r.Length = m.Length
 	r.SkipBelow = m.SkipBelow
 	r.ToleratesFailedOverwrite = m.ToleratesFailedOverwrite
+	r.IsRepair = m.IsRepair
 	if rhs := m.Sources; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -317,6 +319,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 	if this.IsLarge != that.IsLarge {
 		return false
 	}
+	if this.IsRepair != that.IsRepair {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -383,6 +388,9 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 		return false
 	}
 	if this.ToleratesFailedOverwrite != that.ToleratesFailedOverwrite {
+		return false
+	}
+	if this.IsRepair != that.IsRepair {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -660,6 +668,18 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRepair {
+		i--
+		if m.IsRepair {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.IsLarge {
 		i--
 		if m.IsLarge {
@@ -813,6 +833,16 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRepair {
+		i--
+		if m.IsRepair {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.ToleratesFailedOverwrite {
 		i--
@@ -1169,6 +1199,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.IsLarge {
 		n += 3
 	}
+	if m.IsRepair {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1221,6 +1254,9 @@ func (m *RestoreRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkipBelow))
 	}
 	if m.ToleratesFailedOverwrite {
+		n += 2
+	}
+	if m.IsRepair {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1831,6 +1867,26 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLarge = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRepair", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRepair = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2163,6 +2219,26 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ToleratesFailedOverwrite = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRepair", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRepair = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3233,6 +3309,26 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLarge = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRepair", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRepair = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3565,6 +3661,26 @@ func (m *RestoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ToleratesFailedOverwrite = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRepair", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRepair = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -88,13 +89,15 @@ type Throttle struct {
 	// encodingCount is the same for BeginEncoding.
 	encodingCount atomic.Int64
 
-	mutex      sync.Mutex // Guards the fields below.
-	rate       float64    // What foreground latency allows.
-	writeRate  float64    // Of clientBytes.
-	nextStarts [directionCount]time.Time
-	baselines  [signalCount]time.Duration
-	adjustedAt time.Time
-	usedBytes  [directionCount]int
+	mutex     sync.Mutex // Guards the fields below.
+	rate      float64    // What foreground latency allows.
+	writeRate float64    // Of clientBytes.
+	schedule  schedule
+	repair    repairLimiter
+	baselines [signalCount]time.Duration
+	// probeMinimums are the least latencies of the last probe.
+	probeMinimums [signalCount]time.Duration
+	adjustedAt    time.Time
 	// foregroundAt is the last adjustment that had foreground samples, and loadedRate the rate then.
 	foregroundAt time.Time
 	loadedRate   float64
@@ -102,22 +105,41 @@ type Throttle struct {
 	delayedAt time.Time
 }
 
-type latencyMean struct{ sum, count atomic.Int64 }
+// schedule has the turns of one Limiter, and the bytes that it has reserved since the last adjustment.
+type schedule struct {
+	nextStarts [directionCount]time.Time
+	usedBytes  [directionCount]int
+}
 
-// take returns the mean and starts a new one, if there are enough samples.
-func (m *latencyMean) take() (time.Duration, bool) {
-	if m.count.Load() < minSampleCount {
-		return 0, false
+// latencyMean also keeps the minimum, which is 0 without a sample. Racing samples may leave that a little too high.
+type latencyMean struct{ sum, count, minimum atomic.Int64 }
+
+func (m *latencyMean) add(latency time.Duration) {
+	m.sum.Add(int64(latency))
+	m.count.Add(1)
+	if minimum := m.minimum.Load(); minimum == 0 || int64(latency) < minimum {
+		m.minimum.Store(max(int64(latency), 1))
 	}
-	return time.Duration(m.sum.Swap(0) / m.count.Swap(0)), true
+}
+
+// take returns the mean and the minimum and starts new ones, if there are enough samples.
+func (m *latencyMean) take() (mean, minimum time.Duration, found bool) {
+	if m.count.Load() < minSampleCount {
+		return 0, 0, false
+	}
+	return time.Duration(m.sum.Swap(0) / m.count.Swap(0)), time.Duration(m.minimum.Swap(0)), true
 }
 
 // NewThrottle returns the throttle that one node's Store, Writer and Reader share.
 func NewThrottle(source clock.Clock, registerer prometheus.Registerer) *Throttle {
 	throttle := &Throttle{clock: source, rate: initialBackgroundRate, loadedRate: initialBackgroundRate}
+	throttle.repair = repairLimiter{throttle: throttle, guarantee: initialBackgroundRate}
 	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tyto_extent_background_limit_bytes_per_second", Help: "The present limit on repair, scrub and compaction, in each direction.",
+		Name: "tyto_extent_background_limit_bytes_per_second", Help: "The present limit on moves, scrub and compaction, in each direction.",
 	}, throttle.getRate)
+	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tyto_extent_repair_limit_bytes_per_second", Help: "The present limit on the bytes received for extents that lack copies.",
+	}, throttle.repair.getRate)
 	return throttle
 }
 
@@ -188,7 +210,11 @@ func (t *Throttle) GetTransferSize() int {
 	if t.encodingCount.Load() > 0 {
 		duration = encodingTransferDuration
 	}
-	return min(max((int(t.getRate()*duration.Seconds())+transferAlignment-1)&^(transferAlignment-1), minTransferSize), maxTransferSize)
+	return computeTransferSize(t.getRate(), duration)
+}
+
+func computeTransferSize(rate float64, duration time.Duration) int {
+	return min(max((int(rate*duration.Seconds())+transferAlignment-1)&^(transferAlignment-1), minTransferSize), maxTransferSize)
 }
 
 // getProbePhase returns the time from the start of a probe to the instant that is offset from now.
@@ -208,8 +234,7 @@ func (t *Throttle) Observe(signal LatencySignal, latency time.Duration) {
 		}
 		mean = &t.signals[signal].probe
 	}
-	mean.sum.Add(int64(latency))
-	mean.count.Add(1)
+	mean.add(latency)
 }
 
 // Wait returns when byteCount background bytes may move.
@@ -217,50 +242,67 @@ func (t *Throttle) Wait(ctx context.Context, stream Direction, byteCount int) er
 	if t == nil {
 		return nil
 	}
-	if delay := t.reserve(stream, byteCount); delay > 0 && !clock.Sleep(ctx, delay) {
+	return waitForTurn(ctx, t.reserve(stream, byteCount))
+}
+
+func waitForTurn(ctx context.Context, delay time.Duration) error {
+	if delay > 0 && !clock.Sleep(ctx, delay) {
 		return ctx.Err()
 	}
 	return nil
 }
 
-// reserve returns the time until the bytes' turn. Turns are evenly spaced, so nothing is saved up
-// for a burst.
 func (t *Throttle) reserve(stream Direction, byteCount int) time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.adjustIfDueLocked()
+	return t.reserveLocked(&t.schedule, stream, byteCount, t.getRateLocked())
+}
+
+// reserveLocked returns the time until the bytes' turn. Turns are evenly spaced, so nothing is saved up
+// for a burst.
+func (t *Throttle) reserveLocked(turns *schedule, stream Direction, byteCount int, rate float64) time.Duration {
 	now := time.Now()
-	if now.Sub(t.adjustedAt) >= adjustInterval {
-		t.adjustLocked(now)
-	}
-	t.usedBytes[stream] += byteCount
-	delay := max(t.nextStarts[stream].Sub(now), -timerSlack)
+	turns.usedBytes[stream] += byteCount
+	delay := max(turns.nextStarts[stream].Sub(now), -timerSlack)
 	if phase := t.getProbePhase(max(delay, 0)); phase < probeDuration && now.Sub(t.foregroundAt) < probePeriod {
 		delay = max(delay, 0) + probeDuration - phase
 	}
-	t.nextStarts[stream] = now.Add(delay + time.Duration(float64(byteCount)/t.getRateLocked()*float64(time.Second)))
+	turns.nextStarts[stream] = now.Add(delay + time.Duration(float64(byteCount)/rate*float64(time.Second)))
 	return delay
 }
 
+func (t *Throttle) adjustIfDueLocked() {
+	if now := time.Now(); now.Sub(t.adjustedAt) >= adjustInterval {
+		t.adjustLocked(now)
+	}
+}
+
 func (t *Throttle) adjustLocked(now time.Time) {
-	// excess is the worst ratio of a mean latency to its limit.
-	excess := 0.0
+	// excess is the worst ratio of a mean latency to its limit. With hasStandingQueue, even a minimum exceeds its limit.
+	excess, hasStandingQueue := 0.0, false
 	for signal := range t.signals {
 		baseline := &t.baselines[signal]
-		if probed, found := t.signals[signal].probe.take(); found && *baseline == 0 {
-			*baseline = probed
-		} else if found {
+		if probed, minimum, found := t.signals[signal].probe.take(); found {
+			*baseline, t.probeMinimums[signal] = cmp.Or(*baseline, probed), minimum
 			UpdateMean(baseline, probed, 3)
 		}
-		if loaded, found := t.signals[signal].loaded.take(); found {
+		if loaded, minimum, found := t.signals[signal].loaded.take(); found {
 			t.foregroundAt = now
 			if *baseline > 0 {
-				excess = max(excess, float64(loaded)/(float64(*baseline)*allowedLatencyRatio+float64(allowedLatencyExcess)))
+				limit := float64(*baseline)*allowedLatencyRatio + float64(allowedLatencyExcess)
+				excess = max(excess, float64(loaded)/limit)
+				hasStandingQueue = hasStandingQueue || minimum > min(time.Duration(limit), t.probeMinimums[signal]+maxStandingDelay)
 			}
 		}
 	}
 	elapsedSeconds := now.Sub(t.adjustedAt).Seconds()
 	UpdateMean(&t.writeRate, float64(t.clientBytes.Swap(0))/elapsedSeconds, max(writeRateWindow.Seconds()/elapsedSeconds, 1))
-	usedRate := float64(max(t.usedBytes[DirectionOut], t.usedBytes[DirectionIn])) / elapsedSeconds
+	t.repair.adjustLocked(elapsedSeconds, hasStandingQueue)
+	usedRate := 0.0
+	for stream := range directionCount {
+		usedRate = max(usedRate, float64(t.schedule.usedBytes[stream]+t.repair.schedule.usedBytes[stream])/elapsedSeconds)
+	}
 	hasForeground := now.Sub(t.foregroundAt) < probePeriod
 	if hasForeground {
 		// A rate that was reached without foreground load can be far above what the link carries.
@@ -283,5 +325,5 @@ func (t *Throttle) adjustLocked(now time.Time) {
 	if hasForeground {
 		t.loadedRate = t.rate
 	}
-	t.adjustedAt, t.usedBytes = now, [directionCount]int{}
+	t.adjustedAt, t.schedule.usedBytes, t.repair.schedule.usedBytes = now, [directionCount]int{}, [directionCount]int{}
 }

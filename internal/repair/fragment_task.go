@@ -58,9 +58,10 @@ func (c *coordinator) restoreFragment(ctx context.Context, row *extent.Row, frag
 	_, destination := c.config.View.Snapshot().FindDisk(fragment.Disk)
 	c.addTransfers(destination.GetId(), 1)
 	defer c.addTransfers(destination.GetId(), -1)
-	c.beginCopy(extent.ID(row.Id), c.planner.Load().countIntactCopies(row))
+	plan := c.planner.Load()
+	c.beginCopy(extent.ID(row.Id), plan.countIntactCopies(row))
 	defer c.endCopy(extent.ID(row.Id))
-	_, err := c.client.RestoreFragment(ctx, row.Encoding, fragment)
+	_, err := c.client.WithRepairRate(plan.lacksCopies(row)).RestoreFragment(ctx, row.Encoding, fragment)
 	if c.recordDestinationResult(ctx, extent.ID(row.Id), fragment.Disk, err); err != nil {
 		return err
 	}

@@ -175,6 +175,11 @@ func (p *planner) isFullyPlaced(row *extent.Row, disks []topology.DiskID) bool {
 	return row.GetLayout().IsFullyPlaced(p.snapshot, disks)
 }
 
+// lacksCopies is false for the copy of a move or a decommission, which leaves the extent as safe as it was.
+func (p *planner) lacksCopies(row *extent.Row) bool {
+	return !p.isFullyPlaced(row, p.listIntactDisks(row))
+}
+
 // planStep returns the next step for row. cost ranks the disks for a new copy.
 func (p *planner) planStep(row *extent.Row, writer writerStatus, cost topology.DiskCost) step {
 	if row.IsEncoded() {

@@ -131,7 +131,7 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	if s.rowCount++; row.IsEncoded() {
 		s.rowCount += int(encodedRowCost/rowCost) - 1
 	}
-	id, intact := extent.ID(row.Id), s.plan.listIntactDisks(row)
+	id := extent.ID(row.Id)
 	copyCount := s.plan.countIntactCopies(row)
 	// No read fails for an extent that no record references.
 	if copyCount > 0 || !row.IsUnreferenced() {
@@ -139,7 +139,7 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	}
 	// The source of a rewrite can stay for the snapshot window or a deletion hold, and its code may fit the disks no more.
 	isRewritten := row.IsEncoded() && row.IsUnreferenced() && copyCount > 0
-	if !s.plan.isFullyPlaced(row, intact) && !isRewritten {
+	if s.plan.lacksCopies(row) && !isRewritten {
 		summary.UnderReplicatedBytes += row.Length
 	}
 	s.addDrainWaits(row, summary)

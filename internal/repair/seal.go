@@ -145,7 +145,7 @@ func (c *coordinator) restoreLongestReplica(
 		ToleratesFailedOverwrite: true, // No replica can be replaced before the length is recorded.
 	}
 	for {
-		length, restoreError := c.client.Restore(ctx, request, onProgress)
+		length, restoreError := c.client.WithRepairRate(true).Restore(ctx, request, onProgress)
 		if !extent.HasStatus(restoreError, extent.Status_STATUS_CORRUPT) || request.SkipBelow >= end ||
 			row.ReferenceEnd == nil && !row.HasFinalLength() && !isLengthFinal(plan.snapshot, row, lengths, length) {
 			return length, restoreError
@@ -186,7 +186,8 @@ func (c *coordinator) extendWriteReplicas(
 		if lengths[disk] < length {
 			request := &extent.RestoreRequest{Disk: disk, ExtentId: row.Id, Length: length, SkipBelow: length, Sources: examined, ToleratesFailedOverwrite: true}
 			var end uint64
-			if end, err = c.client.Restore(ctx, request, func(extent.RestoreStep) {}); end == length && extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
+			end, err = c.client.WithRepairRate(true).Restore(ctx, request, func(extent.RestoreStep) {})
+			if end == length && extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
 				err = nil // A unit is lost everywhere, and the rest has been copied.
 			}
 		}

@@ -171,7 +171,7 @@ func (c *coordinator) restoreReplica(ctx context.Context, plan *planner, row *ex
 	restoredBytes := uint64(0)
 	c.beginCopy(extent.ID(row.Id), plan.countIntactCopies(row))
 	defer c.endCopy(extent.ID(row.Id))
-	_, err := c.client.Restore(ctx, request, func(step extent.RestoreStep) {
+	_, err := c.client.WithRepairRate(plan.lacksCopies(row)).Restore(ctx, request, func(step extent.RestoreStep) {
 		restoredBytes += step.VerifiedBytes
 		c.setProgress(extent.ID(row.Id), restoredBytes)
 		c.progress.add(step.VerifiedBytes)

@@ -116,10 +116,13 @@ class Cluster(abc.ABC):
             for index in range(count_per_host)
         ]
 
+    def get_zone(self, index: int) -> str:
+        return ZONES[index % len(ZONES)]
+
     def list_disk_failure_indexes(self) -> list[int]:
-        """Returns the last server of each zone but KILLED_ZONE. The servers take the zones in turn."""
-        indexes = range(self.options.nodes)[-len(ZONES) :]
-        return [index for index in indexes if ZONES[index % len(ZONES)] != KILLED_ZONE]
+        """Returns the last server of each zone but KILLED_ZONE."""
+        last_indexes = {self.get_zone(index): index for index in range(self.options.nodes)}
+        return [index for zone, index in last_indexes.items() if zone != KILLED_ZONE]
 
     def wait_until_healthy(self, token: str) -> None:
         def check_status() -> None:
@@ -186,6 +189,9 @@ class LocalCluster(Cluster):
             self.nodes = description["nodes"]
             yield Credentials(token, description["access_key"], description["secret_key"])
 
+    def get_zone(self, index: int) -> str:
+        return str(self.nodes[index]["zone"])
+
     def kill_zone(self, load_name: str) -> None:
         for node in self.nodes:
             if node["zone"] == KILLED_ZONE:
@@ -228,7 +234,7 @@ class HostCluster(Cluster):
             options.servers.index(options.own_host),
             self.list_addresses(options.servers, RPC_OFFSET),
         )
-        zone = ZONES[index % len(ZONES)]
+        zone = self.get_zone(index)
         command = [
             build.path,
             "server",

@@ -18,7 +18,7 @@ SAMPLE_SECONDS = 2
 # Elections and lost connections decide the latency for this long after the kill.
 FAILOVER_SECONDS = 4
 UNDER_REPLICATED_METRIC = "tyto_repair_under_replicated_bytes"
-LIMIT_METRIC = "tyto_extent_background_limit_bytes_per_second"
+LIMIT_METRIC = "tyto_extent_repair_limit_bytes_per_second"
 REPAIRED_METRICS = ["tyto_extent_restored_bytes_total", "tyto_extent_rebuilt_fragment_bytes_total"]
 # The heading, the metrics and the unit of each column that is a rate.
 RATE_COLUMNS = [

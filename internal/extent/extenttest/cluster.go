@@ -24,6 +24,7 @@ import (
 	"github.com/tyto-store/tyto/internal/extent/reader"
 	"github.com/tyto-store/tyto/internal/extent/store"
 	"github.com/tyto-store/tyto/internal/extent/writer"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -47,10 +48,12 @@ type Cluster struct {
 	clusterMap *topology.Map
 }
 
-// Node is one process. Start replaces every field but Name and Disks.
+// Node is one process. Start replaces every field but Name, Disks and Throttle.
 type Node struct {
-	Name      string
-	Disks     map[topology.DiskID]*disk.Disk
+	Name  string
+	Disks map[topology.DiskID]*disk.Disk
+	// Throttle, which may be nil, limits the Store of the next Start.
+	Throttle  *flow.Throttle
 	View      *topology.View
 	Clock     *clock.Simulated
 	Transport *rpc.Transport
@@ -198,7 +201,10 @@ func (n *Node) Start() {
 	n.Registry = prometheus.NewRegistry()
 	n.Transport, err = rpc.NewTransport(rpc.Config{Network: n.host, ListenAddress: n.Name, Token: "extenttest", Registerer: n.Registry})
 	require.NoError(c.t, err)
-	n.Store = store.New(store.Config{Registerer: n.Registry, Transport: n.Transport, View: n.View, Table: c.Table, RecentBytes: -1, IsDeletionSuspended: c.IsDeletionSuspended.Load})
+	n.Store = store.New(store.Config{
+		Registerer: n.Registry, Transport: n.Transport, View: n.View, Table: c.Table, RecentBytes: -1, Throttle: n.Throttle,
+		IsDeletionSuspended: c.IsDeletionSuspended.Load,
+	})
 	for id, device := range n.Disks {
 		if device.Err() == nil {
 			require.NoError(c.t, n.Store.AddDisk(id, device))

@@ -43,7 +43,7 @@ func (s *fragmentServer) overwriteDamagedSectors(ctx context.Context, target *vo
 			return err
 		}
 	}
-	err := s.verifyFile(ctx, target, file, request.Checksum)
+	err := s.verifyFile(ctx, target, file, request)
 	if errors.Is(err, extent.ErrCorrupt) {
 		// The sources have supplied every sector, so only another file can help.
 		return fmt.Errorf("%w: %s", disk.ErrFull, err.Error())

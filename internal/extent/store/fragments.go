@@ -149,7 +149,7 @@ func (s *fragmentServer) readContent(ctx context.Context, source *volume, reques
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, extent.BackgroundReadTimeout)
 		defer cancel()
-		if err := s.config.Throttle.Wait(ctx, flow.DirectionOut, int(request.Length)); err != nil {
+		if err := s.config.Throttle.GetLimiter(request.IsRepair).Wait(ctx, flow.DirectionOut, int(request.Length)); err != nil {
 			return err
 		}
 		class = flow.ClassBackground
@@ -190,21 +190,23 @@ func (s *fragmentServer) serveWrite(ctx context.Context, target *volume, request
 }
 
 func (s *fragmentServer) serveFinish(ctx context.Context, target *volume, request *extent.FragmentRequest, _ *extent.FragmentResponse) error {
-	if err := s.verifyFile(ctx, target, getPartialFile(request.File), request.Checksum); err != nil && !failpoint.IsEnabled("finish-fragment-without-read-back") {
+	if err := s.verifyFile(ctx, target, getPartialFile(request.File), request); err != nil && !failpoint.IsEnabled("finish-fragment-without-read-back") {
 		return err
 	}
 	return target.scheduler.Run(ctx, flow.ClassBackground, func() error { return target.installFragment(request.File) })
 }
 
-// verifyFile syncs file and reads it back from the medium. checksum may be nil. Damage gives fs.ErrNotExist or extent.ErrCorrupt.
-func (s *fragmentServer) verifyFile(ctx context.Context, source *volume, file *extent.FragmentFile, checksum *uint32) error {
+// verifyFile syncs file and reads it back from the medium. The checksum of request may be nil.
+// Damage gives fs.ErrNotExist or extent.ErrCorrupt.
+func (s *fragmentServer) verifyFile(ctx context.Context, source *volume, file *extent.FragmentFile, request *extent.FragmentRequest) error {
 	if err := source.scheduler.Run(ctx, flow.ClassBackground, func() error { return source.syncFragment(file) }); err != nil {
 		return err
 	}
-	actual, request := uint32(0), &extent.FragmentRequest{File: file, Background: true}
-	for length := file.Set.GetContentLength(); request.Offset < length; request.Offset += uint64(request.Length) {
-		request.Length = uint32(min(extent.GetWindowSize(localWindowSize), length-request.Offset))
-		if err := s.readContent(ctx, source, request, func(content []byte) { actual = extent.UpdateChecksum(actual, content) }); err != nil {
+	actual, checksum := uint32(0), request.Checksum
+	read := &extent.FragmentRequest{File: file, Background: true, IsRepair: request.IsRepair}
+	for length := file.Set.GetContentLength(); read.Offset < length; read.Offset += uint64(read.Length) {
+		read.Length = uint32(min(extent.GetWindowSize(localWindowSize), length-read.Offset))
+		if err := s.readContent(ctx, source, read, func(content []byte) { actual = extent.UpdateChecksum(actual, content) }); err != nil {
 			return err
 		}
 	}
@@ -218,7 +220,7 @@ func (s *fragmentServer) verifyFile(ctx context.Context, source *volume, file *e
 // its other sectors may be needed.
 func (s *fragmentServer) serveRestore(ctx context.Context, target *volume, request *extent.FragmentRequest, response *extent.FragmentResponse) error {
 	file := request.File
-	err := s.verifyFile(ctx, target, file, request.Checksum)
+	err := s.verifyFile(ctx, target, file, request)
 	if err == nil {
 		// A process may have ended between the rename and its sync.
 		return target.scheduler.Run(ctx, flow.ClassBackground, func() error {
@@ -251,7 +253,8 @@ func (s *fragmentServer) rebuildPartialFile(ctx context.Context, target *volume,
 	if err := target.scheduler.Run(ctx, flow.ClassBackground, func() error { return target.removeFragment(getPartialFile(file)) }); err != nil {
 		return err
 	}
-	rebuilder := s.client.NewFragmentRebuilder(file.Set, &extent.Fragment{Index: file.Index, Disk: request.Disk}, request.Sources, s.crossZoneBytes.Add)
+	client, limiter := s.client.WithRepairRate(request.IsRepair), s.config.Throttle.GetLimiter(request.IsRepair)
+	rebuilder := client.NewFragmentRebuilder(file.Set, &extent.Fragment{Index: file.Index, Disk: request.Disk}, request.Sources, s.crossZoneBytes.Add)
 	rebuildWindow := func(ctx context.Context, offset, length uint64) error {
 		content, err := rebuilder.ReadContent(ctx, offset, int(length))
 		if err != nil {
@@ -266,7 +269,7 @@ func (s *fragmentServer) rebuildPartialFile(ctx context.Context, target *volume,
 	windows, windowContext := errgroup.WithContext(ctx)
 	windows.SetLimit(rebuildWindowCount)
 	for offset, end := uint64(extent.SectorContentSize), file.Set.GetContentLength(); offset < end && windowContext.Err() == nil; {
-		start, length := offset, min(extent.GetWindowSize(s.config.Throttle.GetTransferSize()), end-offset)
+		start, length := offset, min(extent.GetWindowSize(limiter.GetTransferSize()), end-offset)
 		windows.Go(func() error { return rebuildWindow(windowContext, start, length) })
 		offset += length
 	}

@@ -65,14 +65,14 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *exten
 	local := &extent.ScanSource{GetWindowSize: func() int { return localWindowSize }}
 	local.Read = func(ctx context.Context, offset uint64, length int) (data []byte, err error) {
 		if offset < localLength {
-			err = s.readBackground(ctx, target, id, int64(offset), length, func(read []byte, hasUnreadableSector bool) {
+			err = s.readBackground(ctx, target, id, int64(offset), length, request.IsRepair, func(read []byte, hasUnreadableSector bool) {
 				data, local.HasUnreadableSector = bytes.Clone(read), local.HasUnreadableSector || hasUnreadableSector
 			})
 		}
 		return data, err
 	}
 	remoteDisks := slices.DeleteFunc(request.Sources, func(source topology.DiskID) bool { return source == request.Disk })
-	sources := append([]*extent.ScanSource{local}, s.client.OpenSources(id, remoteDisks)...)
+	sources := append([]*extent.ScanSource{local}, s.client.WithRepairRate(request.IsRepair).OpenSources(id, remoteDisks)...)
 	r := &restorer{
 		target: target, id: id, local: local, localLength: localLength, isFenced: isFenced, offset: request.Offset,
 		toleratesFailedOverwrite: request.ToleratesFailedOverwrite,

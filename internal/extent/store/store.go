@@ -411,7 +411,7 @@ func (s *Store) readFile(source *volume, request *extent.ReadRequest, consume fu
 	s.diskReads.Inc()
 	id, offset, length := extent.ID(request.ExtentId), int64(request.Offset), int(request.Length)
 	if request.Background {
-		return s.readBackground(s.ctx, source, id, offset, length, func(data []byte, _ bool) { consume(data) })
+		return s.readBackground(s.ctx, source, id, offset, length, request.IsRepair, func(data []byte, _ bool) { consume(data) })
 	}
 	// Small reads use the page cache, because other gateways tend to read the same object. Filling it
 	// with large reads would cost more than reading them again.
@@ -442,10 +442,13 @@ func (v *volume) runRead(ctx context.Context, class flow.Class, queueTimeoutMs u
 }
 
 // readBackground reads from the medium, and treats an absent replica as an empty one.
-func (s *Store) readBackground(ctx context.Context, source *volume, id extent.ID, offset int64, length int, consume func(data []byte, hasUnreadableSector bool)) error {
+func (s *Store) readBackground(
+	ctx context.Context, source *volume, id extent.ID, offset int64, length int, isRepair bool,
+	consume func(data []byte, hasUnreadableSector bool),
+) error {
 	ctx, cancel := context.WithTimeout(ctx, extent.BackgroundReadTimeout)
 	defer cancel()
-	if err := s.config.Throttle.Wait(ctx, flow.DirectionOut, length); err != nil {
+	if err := s.config.Throttle.GetLimiter(isRepair).Wait(ctx, flow.DirectionOut, length); err != nil {
 		return err
 	}
 	err := source.scheduler.Run(ctx, flow.ClassBackground, func() error {

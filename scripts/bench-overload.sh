@@ -2,8 +2,8 @@
 # Measures the peak rate of `mixed` on one cluster, and offers three times that rate to another. The overload
 # needs many connections, because a connection carries one request at a time. The script runs bench.sh with
 # itself as the GENERATOR, to add each node's peak memory and the number of elections to the report.
-# It fails if any run keeps less than 80% of the peak, has no SlowDown or another error, exceeds the memory
-# budget or holds an election.
+# It fails if any run keeps less than 80% of the peak, has no SlowDown although its median answer takes over 500 ms,
+# has another error, exceeds the memory budget or holds an election.
 #
 #   scripts/bench-overload.sh [TARGET...] [-- flags of tyto bench]
 #
@@ -72,14 +72,15 @@ for ((run = 1; run <= ${RUNS:-3}; run++)); do
     name=target$index-run$run
     reports=("$output_directory/$name"-{peak,overload}/target0-load0-run1.json)
     SETTLE_SECONDS=0 run_step "$name-peak" "${targets[index]}" --rate max --connections "${PEAK_CONNECTIONS:-2048}" --warmup 3s
-    # A node enforces its slots after two seconds of excess demand.
+    # A node begins to refuse requests after about two seconds of overload.
     CLIENT_COUNT=$(((connection_count - 1) / 18000 + 1)) SETTLE_SECONDS=6 run_step "$name-overload" "${targets[index]}" --rate "$(jq '.steps[0].requests_per_second * 3' "${reports[0]}")" \
       --connections "$connection_count" --warmup 3s
     results+=("$(jq --raw-output --slurp --argjson cache_mib "${CACHE_MIB:-1024}" '
       def get_rate($class): .latencies[$class].count / .requests * .requests_per_second;
       .[0].steps[0] as $peak | .[1].steps[0] as $overload | ($overload.error_counts["503 SlowDown"] // 0) as $refused |
       (1.25 * $cache_mib + 512 + .[1].connections / ($overload.endpoints | length) / 8 | round) as $budget_mib |
-      ($overload.requests_per_second < 0.8 * $peak.requests_per_second or $refused == 0 or $overload.errors > $refused or
+      ($overload.requests_per_second < 0.8 * $peak.requests_per_second or $overload.errors > $refused or
+       ($refused == 0 and $overload.answer_times.p50_ms > 500) or
        .[1].resident_mib > $budget_mib or .[1].elections > 0) as $is_missed |
       [.[0].target, ($peak.requests_per_second | round), ($overload.requests_per_second | round),
        "\(100 * $overload.requests_per_second / $peak.requests_per_second | round)%",

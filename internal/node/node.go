@@ -147,12 +147,17 @@ func (n *Node) startS3Server() {
 	n.s3Server = s3.NewServer(s3.Config{
 		Objects: &n.s3Objects, Access: s3Access{n}, Region: config.Region, Domains: config.Domains, TLS: config.S3TLS,
 		Policies: &n.s3Objects, WebIdentityRoles: config.WebIdentityRoles, Audit: config.Audit,
-		CheckReady: n.CheckReady, GetMaxConnections: n.getMaxS3Connections, Memory: config.Memory,
+		CheckReady: n.CheckReady, GetMaxConnections: n.getMaxS3Connections, Memory: config.Memory, FindShard: n.findObjectShard,
 		Clock: config.Clock, Logger: n.logger, Registerer: config.Registerer,
 	})
 	if config.S3Listener != nil {
 		n.startTask(n.serveS3)
 	}
+}
+
+// findObjectShard is called only for authenticated requests, which follow the start of the services.
+func (n *Node) findObjectShard(bucket, key string) topology.ShardID {
+	return n.services.Load().metadataClient.FindObjectShard(bucket, key)
 }
 
 // getServices returns an error while the node must not serve.

@@ -1,11 +1,12 @@
 package s3
 
 import (
-	"container/list"
-	"sync"
-	"time"
+	"io"
+	"net/http"
 
 	"github.com/tyto-store/tyto/internal/flow"
+	"github.com/tyto-store/tyto/internal/httpserver"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // journal/decisions/overload.md has the measurements behind these values.
@@ -16,78 +17,17 @@ const (
 	bytesPerRequestPair = 384 << 10
 	// minActiveRequests are admitted by one controller even while memory is exhausted, which something else may have caused.
 	minActiveRequests = 16
-	// slotsPerThread is several times the concurrency at which a scheduler thread is saturated.
-	slotsPerThread = 128
-	// A request holds its slot for one or two periods at most. After that it is waiting for a slow
-	// client or a failed shard rather than using the node, and must not keep others out. A period must
-	// exceed the latency with every slot in use, or the slots limit nothing. So these are the shortest periods,
-	// and a period lasts for the mean latency of the served requests, up to maxSlotPeriod.
-	readSlotPeriod  = 125 * time.Millisecond
-	writeSlotPeriod = time.Second
-	maxSlotPeriod   = 4 * time.Second
-	// latencySampleCount is the inverse of a request's weight in that mean.
-	latencySampleCount = 32
-	// queueTimeout and the timeout of package object are together under five seconds.
-	queueTimeout = 400 * time.Millisecond
-	// Once the oldest waiter has waited for maxFairWait, the newest goes first, so that the requests that
-	// do get served are served quickly.
-	maxFairWait = 10 * time.Millisecond
+	// busyLoadPerThread is several times the concurrency at which a scheduler thread is saturated.
+	busyLoadPerThread = 128
+
+	// A small GET or PUT has the cost 1. The size of a document stands for its keys or parts, which are not yet parsed.
+	listingCost          = 4
+	payloadBytesPerCost  = 64 << 10
+	documentBytesPerCost = 1 << 10
+	maxCost              = 128
+	// maxRefusedBodySize is the largest body that a refusal reads first, which costs less than a new connection.
+	maxRefusedBodySize = 64 << 10
 )
-
-// admissionController admits requests. Unless overload is sustained, that costs one atomic addition each way.
-type admissionController struct {
-	slotCount     int
-	minSlotPeriod time.Duration
-	// servedLatency is sampled only while demand exceeds the slots. It leaves out the requests that fail, so it
-	// tells a slow node from a failed shard.
-	servedLatency flow.MovingMean
-	// demand counts the requests that are admitted, or wait for a slot or for their refusal.
-	demand    limit
-	maxDemand int64
-	overload  *overloadDetector
-	// reserveSlots is always full below its reserve, whose slots add to slotCount and do not expire.
-	reserveSlots limit
-
-	// mutex guards the fields below.
-	mutex sync.Mutex
-	// period numbers the period that began at periodStart, from 1.
-	period      int64
-	periodStart time.Time
-	// current and previous count the slots that were taken in this period and in the one before.
-	current, previous int
-	// waiters holds *waiter, oldest first.
-	waiters list.List
-}
-
-type waiter struct {
-	arrival time.Time
-	// granted receives the period of the waiter's slot.
-	granted chan int64
-}
-
-// permit is an admission. The zero value is none.
-type permit struct {
-	controller *admissionController
-	demand     allocation
-	// period is that of the slot, or 0 if the request needed none.
-	period      int64
-	reserveSlot allocation
-	// admittedAt is zero unless the request's latency is a sample of servedLatency.
-	admittedAt time.Time
-}
-
-// newAdmissionControllers returns two controllers with slotCount slots each, which share one overloadDetector.
-func newAdmissionControllers(slotCount int) (readAdmission, writeAdmission *admissionController) {
-	overload := &overloadDetector{origin: time.Now(), maxDemand: int64(slotCount), slots: newSlotScaler(slotCount)}
-	readAdmission = &admissionController{slotCount: slotCount, minSlotPeriod: readSlotPeriod, overload: overload}
-	writeAdmission = &admissionController{slotCount: slotCount, minSlotPeriod: writeSlotPeriod, overload: overload}
-	overload.controllers = [2]*admissionController{readAdmission, writeAdmission}
-	for _, a := range overload.controllers {
-		a.maxDemand, a.period, a.periodStart = maxActiveRequests, 1, overload.origin
-		a.reserveSlots.used.Store(int64(slotCount - slotCount/reserveDivisor))
-	}
-	return readAdmission, writeAdmission
-}
 
 // applyMemoryLimit must precede the first request.
 func (s *Server) applyMemoryLimit(limitBytes int64) {
@@ -98,119 +38,8 @@ func (s *Server) applyMemoryLimit(limitBytes int64) {
 	s.config.Memory.RegisterShare(flow.ShareDocuments, s.config.Registerer, s.documentBytes.used.Load)
 }
 
-// acquirePermit admits a request that arrived at now within queueTimeout, or refuses it within maxRefusalDelay.
-func (a *admissionController) acquirePermit(accessKeyID string, now time.Time) (_ permit, isAdmitted bool) {
-	demand, isAdmitted := a.demand.tryAcquire(accessKeyID, 1, a.maxDemand)
-	if !isAdmitted {
-		return permit{}, false
-	}
-	if !a.overload.checkOverload(now) {
-		admitted := permit{controller: a, demand: demand}
-		if a.overload.excessTime.Load() > 0 {
-			admitted.admittedAt = now
-		}
-		return admitted, true
-	}
-	if slot, isAcquired := a.reserveSlots.tryAcquire(accessKeyID, 1, int64(a.slotCount)); isAcquired {
-		a.overload.countAdmission()
-		return permit{controller: a, demand: demand, reserveSlot: slot, admittedAt: now}, true
-	}
-	if period := a.waitForSlot(now); period != 0 {
-		a.overload.countAdmission()
-		return permit{controller: a, demand: demand, period: period, admittedAt: time.Now()}, true
-	}
-	time.Sleep(time.Until(now.Add(a.overload.getRefusalDelay())))
-	demand.release()
-	return permit{}, false
-}
-
-// waitForSlot returns the period of the slot, or 0 after queueTimeout.
-func (a *admissionController) waitForSlot(now time.Time) (period int64) {
-	a.mutex.Lock()
-	if a.grantSlotsLocked(); a.hasFreeSlotLocked() {
-		defer a.mutex.Unlock()
-		a.current++
-		return a.period
-	}
-	self := &waiter{arrival: now, granted: make(chan int64, 1)}
-	element := a.waiters.PushBack(self)
-	a.mutex.Unlock()
-	select {
-	case period = <-self.granted:
-		return period
-	case <-time.After(queueTimeout):
-	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.grantSlotsLocked()
-	if len(self.granted) > 0 {
-		return <-self.granted
-	}
-	a.waiters.Remove(element)
-	return 0
-}
-
-func (a *admissionController) hasFreeSlotLocked() bool {
-	return a.current+a.previous < a.overload.slots.getSlotCount()
-}
-
-func (a *admissionController) grantSlotsLocked() {
-	now := time.Now()
-	length := max(a.minSlotPeriod, a.servedLatency.Get())
-	endedCount := now.Sub(a.periodStart) / length
-	for range min(endedCount, 2) {
-		a.current, a.previous = 0, a.current
-	}
-	a.period, a.periodStart = a.period+int64(endedCount), a.periodStart.Add(endedCount*length)
-	for a.waiters.Len() > 0 && a.hasFreeSlotLocked() {
-		next := a.waiters.Front()
-		if now.Sub(next.Value.(*waiter).arrival) > maxFairWait {
-			next = a.waiters.Back()
-		}
-		a.current++
-		a.waiters.Remove(next).(*waiter).granted <- a.period
-	}
-}
-
-// releaseServed is release for a request that has its result, which may be a client's error.
-func (t *permit) releaseServed() {
-	if !t.admittedAt.IsZero() {
-		t.controller.servedLatency.AddSample(min(time.Since(t.admittedAt), maxSlotPeriod), latencySampleCount)
-		t.controller.overload.hasServed.Store(true)
-	}
-	t.release()
-}
-
-// release ends the admission. It may be called again.
-func (t *permit) release() {
-	if t.controller != nil {
-		t.releaseSlot()
-		t.demand.release()
-		t.controller = nil
-	}
-}
-
-// releaseSlot is for a request that becomes a long transfer, which the storage layer's memory budgets pace.
-func (t *permit) releaseSlot() {
-	t.reserveSlot.release()
-	t.admittedAt = time.Time{}
-	a, period := t.controller, t.period
-	if t.period = 0; period == 0 {
-		return
-	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	switch period {
-	case a.period:
-		a.current--
-	case a.period - 1:
-		a.previous--
-	}
-	a.grantSlotsLocked()
-}
-
-// admit queues reads and writes apart, so that saturated disks do not stop reads.
-func (c *call) admit() error {
+// admit limits reads and writes apart, so that saturated disks do not stop reads.
+func (c *call) admit() (err error) {
 	if !c.admitConnection() {
 		return errSlowDown
 	}
@@ -221,11 +50,41 @@ func (c *call) admit() error {
 	if c.server.config.Memory.IsExhausted() && selected.demand.used.Load() >= minActiveRequests {
 		return errSlowDown
 	}
-	var isAdmitted bool
-	if c.permit, isAdmitted = selected.acquirePermit(c.principal.Key.Id, c.started); !isAdmitted {
-		return errSlowDown
+	request := admissionRequest{accessKeyID: c.principal.Key.Id, arrival: c.started, cost: c.estimateCost(), target: c}
+	c.permit, err = selected.acquirePermit(request)
+	if err != nil && c.permit.controller != nil {
+		// This keeps the connection of a client that waits for 100 Continue, and frees the input buffer during the delay.
+		if size := c.exchange.ContentLength; size > 0 && size <= maxRefusedBodySize {
+			_, _ = io.Copy(io.Discard, c.exchange) // After an error, the response closes the connection.
+		}
+		selected.overload.delayRefusal(c.started)
 	}
-	return nil
+	return err
+}
+
+func (c *call) estimateCost() int64 {
+	size := max(c.exchange.ContentLength, 0)
+	switch {
+	case c.operation.scope == scopePrefix:
+		return listingCost
+	case c.operation.method == http.MethodPost && c.exchange.ContentLength == httpserver.LengthChunked:
+		return maxCost
+	case c.operation.method == http.MethodPost:
+		return min(1+size/documentBytesPerCost, maxCost)
+	}
+	return 1 + min(size, maxBufferedPayloadSize)/payloadBytesPerCost
+}
+
+// findShard attributes a request without a key to the shard of its prefix, or else to the first shard of its bucket.
+func (c *call) findShard() topology.ShardID {
+	if c.server.config.FindShard == nil {
+		return 0
+	}
+	key := c.key
+	if key == "" {
+		key = c.getParameter("prefix")
+	}
+	return c.server.config.FindShard(c.bucket, key)
 }
 
 // admitConnection counts the connection against the access key of its first authenticated request. A refused

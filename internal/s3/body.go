@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -201,6 +202,8 @@ func (c *call) readWholeBody(source *body, maxSize int, tooLarge error) ([]byte,
 	if source.size != object.UnknownSize {
 		maxSize = int(source.size)
 	}
+	c.permit.suspend()
+	defer func() { c.permit.resume(time.Now()) }()
 	c.scratch = append(c.scratch[:0], 0)
 	for length := 0; ; {
 		if length < maxSize && length == len(*c.bodyBuffer) && !c.growBodyBuffer(c.bodyBudget, 2*length) {

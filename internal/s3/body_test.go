@@ -27,10 +27,10 @@ func (s *testServer) startStalledRequests(line string, declaredSize, requestCoun
 
 func TestStalledBodiesDoNotBlockOtherRequests(t *testing.T) {
 	store := &recordingStore{}
-	// With the default slots, the node would shed these requests if it took overloadDelay to start them.
-	server := startServer(t, Config{Objects: store}, func(s *Server) { s.readAdmission, s.writeAdmission = newAdmissionControllers(maxActiveRequests) })
+	server := startServer(t, Config{Objects: store})
 	server.startStalledRequests("POST /lake?delete", maxLargeDocumentSize, maxBufferedBytes/maxLargeDocumentSize)
 	server.startStalledRequests("PUT /lake/key", maxBufferedPayloadSize, maxBufferedBytes/maxBufferedPayloadSize)
+	require.Zero(t, server.writeAdmission.window.load.Load(), "a request that waits for its client is no load")
 
 	expected := strings.Repeat("x", 100<<10)
 	require.Equal(t, http.StatusOK, server.send(createPut(expected)).status)

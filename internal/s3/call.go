@@ -141,7 +141,7 @@ func (c *call) dispatch() (err error) {
 }
 
 func (c *call) finish() {
-	c.permit.release()
+	c.permit.release(false)
 	c.releaseBodyBuffer()
 	c.auditRequest()
 	c.permissions.reset()
@@ -241,11 +241,7 @@ func (c *call) parseCountParameter(name string, fallback int) (int, error) {
 // beginResponse records the outcome. It leaves admission first, so a client that is slow to read its
 // response holds nothing that another request needs.
 func (c *call) beginResponse(status int, length int64) {
-	if status < http.StatusInternalServerError {
-		c.permit.releaseServed()
-	} else {
-		c.permit.release()
-	}
+	c.permit.release(status < http.StatusInternalServerError)
 	c.addCORSHeaders(status)
 	c.status, c.sentBytes = status, length
 }

@@ -72,7 +72,7 @@ func (c *call) runCopy(source *object.CopySource, copyBytes func(context.Context
 	}
 	if c.exchange.CanRespondChunked() {
 		source.OnTransferStart = func() {
-			c.permit.releaseSlot()
+			c.permit.suspend()
 			c.addCORSHeaders(http.StatusOK)
 			keepalive.Go(func() {
 				// It returns before the copy only if the client is gone.

@@ -30,6 +30,7 @@ import (
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/sigv4"
+	"github.com/tyto-store/tyto/internal/topology"
 	"github.com/tyto-store/tyto/internal/webidentity"
 )
 
@@ -55,6 +56,8 @@ type Config struct {
 	ProgressTimeout time.Duration
 	// CheckReady decides the answer of the health check. If it is nil, the server is always ready.
 	CheckReady func() error
+	// FindShard returns the presumed shard of a key without waiting. If it is nil, admission treats all keys as one shard.
+	FindShard func(bucket, key string) topology.ShardID
 	// GetMaxConnections is that of httpserver.Config.
 	GetMaxConnections func() int
 	// Memory may be nil.
@@ -99,7 +102,7 @@ func NewServer(config Config) *Server {
 	s := &Server{config: config, metrics: newMetrics(config.Registerer), errorLogLimiter: rate.NewLimiter(5, 20)}
 	s.verifier, s.policies = sigv4.NewVerifier(), newPolicyCache()
 	s.copyContext, s.cancelCopies = context.WithCancel(context.Background())
-	s.readAdmission, s.writeAdmission = newAdmissionControllers(slotsPerThread * runtime.GOMAXPROCS(0))
+	s.readAdmission, s.writeAdmission = newAdmissionControllers(busyLoadPerThread * int64(runtime.GOMAXPROCS(0)))
 	s.applyMemoryLimit(config.Memory.GetBudget().Limit)
 	s.calls.New = func() any { return new(call) }
 	s.lastRequestID.Store(rand.Uint64())

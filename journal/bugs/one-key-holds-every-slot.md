@@ -14,4 +14,4 @@ That is documented for the key that causes the load, but any other key got the s
 
 **Cost.** An overloaded node runs 3% more requests at once with one key, and 12% more with four. Four stalled keys together still fill the reserve.
 
-**Tests.** `TestOneAccessKeyCannotHoldEverySlot`. The test that failed is about the buffer budgets, and now has enough slots to be independent of the machine's speed.
+**Tests.** `TestOneAccessKeyCannotFillTheWindowOfANode`, since [windows replaced the slots](../decisions/overload.md#third-version-windows-that-follow-the-latency). The test that failed is about the buffer budgets, and now has enough slots to be independent of the machine's speed.

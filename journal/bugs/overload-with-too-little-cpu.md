@@ -33,4 +33,4 @@ On six quiet cores with 18,000 connections, attempt 4 served 48,031, 51,345 and 
 
 **What remains.** A node admits everything in the first two seconds of an overload, as it must during a failover, and needs about four more to shrink its slots. Those requests can still reach their deadline.
 
-**Tests.** `TestNodeWithTooLittleCPUAdmitsWhatItServes` and `TestSlotsShrinkOnlyWhileSlowRequestsWaitForThreads`, in virtual time.
+**Tests.** `TestNodeWithTooLittleCPUAdmitsWhatItServes`, in virtual time. [Windows](../decisions/overload.md#third-version-windows-that-follow-the-latency) have since replaced the slots.

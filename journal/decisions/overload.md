@@ -1,5 +1,7 @@
 # Shedding overload
 
+The product has the [third version](#third-version-windows-that-follow-the-latency). The sections before it describe the slots that it replaced.
+
 ## Problem
 
 At three times its peak rate the cluster should answer 503 SlowDown, keep 80% of its throughput and hold
@@ -114,7 +116,7 @@ deadline, and no leader lost its majority. Unit tests ran on other cores during 
 The server was not changed. A 503 at the deadline is its documented answer when nodes stall. Touching the caches at start would move
 the stall to the start, at up to 12 s per GiB, and make each of nine development nodes take its whole budget.
 
-## Limits
+## Limits of the slots
 
 - The slots follow `GOMAXPROCS`. Where a node gets a fraction of those threads' time, they admitted too much. They now
   [shrink there](../bugs/overload-with-too-little-cpu.md).
@@ -123,3 +125,59 @@ the stall to the start, at up to 12 s per GiB, and make each of nine development
 - Writes to a shard without a majority would fill 512 slots at about 340 a second, so the metadata client
   refuses most of them at once; see [the review](../reviews/review-data-path.md).
 - Most of the offered excess stayed in the generator, as unsent requests.
+
+## Third version: windows that follow the latency
+
+### Problem
+
+On 120 machines the slots fail in both directions.
+
+- At 445,000 requests/s a healthy gateway has 300 to 700 requests in progress, and one that has lost 2.5 of its 4 cores has a p50 of 160 to 260 ms and a p99 of 1 to 1.5 s.
+  That is above the 512 slots, and no request may be refused there.
+- In an overload, requests queued for seconds and got `ServiceUnavailable`. They wait in tunnels and on other nodes, which the scheduler's delay does not show.
+  And **no limit on a whole gateway can prevent it:** if one leader is the bottleneck, the slots of all gateways end up waiting for it. By arithmetic, 120 × 512 requests are 12 s of a leader that serves 5,000 a second.
+
+### Design
+
+A `loadWindow` limits the cost in progress, and sets that limit from the latency as FAST TCP does: for each request, by a share of `target / latency − 1`, plus a constant headroom.
+The headroom is the floor, and makes the gateways of one bottleneck converge to equal shares without messages. A node has one window for all requests and one for each shard and access key.
+[The manual](../../docs/s3-api.md#overload) has the values. There is no queue, no expiry and no probe of the scheduler.
+
+| Question | Answer | Why not otherwise |
+|---|---|---|
+| When is it an overload? | Most requests were slow in four intervals in a row, and the load did not fall by 5% | The requests behind a stall end in one or two intervals, and the backlog after it shrinks. A mean would follow the tail. |
+| And a slow disk with few clients? | Nothing is refused below 128 requests a thread | A refusal would shorten no queue. It also keeps the mutex off the usual path. |
+| A slow shard with most of the traffic? | The node's window skips shards that are fast | Its median would otherwise be that shard's. |
+| The target | 400 ms for reads | 250 ms was the first value. It was too close to the slow machines above, and batching makes a longer queue cheaper to serve. |
+| Refuse at once? | Up to one for four served, then after up to 1 s | See below. |
+
+**Refusing the whole excess at once cannot keep 90% of the peak on those machines.** By arithmetic, a refusal costs about 175 µs with its three packets, and a served request 650 to 880.
+At twice the peak, the refusals leave 65 to 75% of it. One refusal for four served costs 5 to 7%. The rest of the excess then waits in the client, for a free connection.
+
+### What failed
+
+- **One window for each shard, shared by the access keys.** In the model, bulk deletions of one key made it refuse a third of another key's small requests.
+- **Measuring only the requests that arrive at a busy node.** Where requests share the CPU equally, the ones that began the overload are the only ones that end. The model never began to refuse.
+- **Releasing the reserve while a body is read.** Every PUT then passed through the reserve: on real processes, 1,267 writes were in progress under a limit of 67, and 100 to 650 got `ServiceUnavailable`. The model had no bodies, and now has.
+- **Requiring that the latency falls too, to call a backlog shrinking.** After a stall the requests resume in random order, so the latency first rises, and the model refused requests.
+
+### Measurements
+
+Nine nodes on three cores and the generator on one, disks in memory, on a machine with a load of 60 to 100, so only the errors mean much. 60,000 requests/s were offered for 15 s, with no warm-up.
+
+| Connections | Version | Served a second | `SlowDown` | Other errors | Answers from the sending: p50, p99 in ms | `SlowDown`: p50 in ms |
+|---|---|---|---|---|---|---|
+| 4,000 | Slots | 18,100 | 669 | 0 | 198, 518 | 774 |
+| 4,000 | Windows | 19,300 | 0 | 0 | 182, 553 | |
+| 18,000 | Slots | 15,100 | 49,225 | 0 | 279, 1,352 | 4,047 |
+| 18,000 | Windows, two runs with the last failed attempt and one without | 17,400; 15,200; 17,300 | 44,825; 95,420; 39,669 | 0 | 811 to 844, 2,163 to 2,474 | 287 to 352 |
+
+No run had an election. The answers are slower than with the slots, which parked the refused connections for 4 s. The times include the wait for the generator's one saturated core.
+
+### Limits of the windows
+
+- A burst that arrives before any request has ended is admitted whole, up to 16,384 requests. If it is more than 4.5 s of work, the rest reaches its deadline.
+- The time that a request waits unread in its socket is not measured. A load of cache hits is therefore slowed down, not refused.
+- One overloaded shard is not limited while each gateway has under 128 requests a thread in progress.
+- A listing counts against the shard of its prefix, and DeleteObjects against the first shard of its bucket.
+- Disks whose own latency is above the target, under more than 128 requests a thread, get the floor: a quarter of that number.

@@ -132,6 +132,14 @@ func (c *Client) Read(ctx context.Context, request *metadata.ReadRequest) (respo
 // FindShardSpan returns the presumed range of the shard of key.
 func (c *Client) FindShardSpan(key []byte) keys.Span { return c.router.Find(key).Route.Span }
 
+// FindObjectShard returns the presumed shard of an object. For a bucket that is not cached, it returns the shard of the bucket's row.
+func (c *Client) FindObjectShard(bucketName, key string) topology.ShardID {
+	if bucket := c.buckets.find(bucketName); bucket != nil {
+		return c.router.Find(keys.EncodeObject(bucket.Id, key)).Route.Shard().Id
+	}
+	return c.router.Find(keys.EncodeBucket(bucketName)).Route.Shard().Id
+}
+
 // ReadPages repeats request from each reply's resume key, and so crosses shards without a gap
 // whatever splits happen meanwhile. It advances request.Key.
 func (c *Client) ReadPages(ctx context.Context, request *metadata.ReadRequest, visit func(*metadata.ReadResponse) error) error {

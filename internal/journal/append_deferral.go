@@ -2,6 +2,7 @@ package journal
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ import (
 const (
 	// immediateFollowerCount leaves one spare, so that one slow follower delays no commit.
 	immediateFollowerCount = 5
-	// minBusyEntries is the number of commits in one tick from which a leader defers appends. A long batch delay lowers it.
+	// minBusyEntries is the number of commits in one tick from which a leader defers appends. If commits queue, one suffices.
 	minBusyEntries = 4
 	// A commit is late after 5/4 of the mean commit latency, plus lateCommitMargin.
 	lateCommitMargin = time.Millisecond
@@ -46,14 +47,42 @@ type deferringFollower struct {
 	// deferredAppend is the merged appends that have not been sent, or nil.
 	deferredAppend *Message
 	deferredBytes  int
-	// lastLateTime is when a late commit last waited for the follower.
-	lastLateTime clock.Instant
+	// One append at a time is timed. It ends with timedIndex, which is otherwise 0, and was sent at timedSince.
+	timedIndex        uint64
+	timedSince        clock.Instant
+	meanAppendLatency time.Duration
+}
+
+func (f *deferringFollower) recordSentMessage(message *Message, now clock.Instant) {
+	if f.timedIndex == 0 && len(message.Entries) > 0 {
+		f.timedIndex, f.timedSince = message.Index+uint64(len(message.Entries)), now
+	}
+}
+
+func (f *deferringFollower) recordAcknowledgment(index uint64, now clock.Instant) {
+	if f.timedIndex == 0 || index < f.timedIndex {
+		return
+	}
+	latency := now.Sub(f.timedSince)
+	f.timedIndex, f.meanAppendLatency = 0, cmp.Or(f.meanAppendLatency, latency)
+	flow.UpdateMean(&f.meanAppendLatency, latency, 8)
+}
+
+// estimateAppendLatency is at least the age of the timed append.
+func (f *deferringFollower) estimateAppendLatency(now clock.Instant) time.Duration {
+	if f.timedIndex == 0 {
+		return f.meanAppendLatency
+	}
+	return max(f.meanAppendLatency, now.Sub(f.timedSince))
 }
 
 // tickAppendDeferral follows the update of recentCommit.
 func (g *group) tickAppendDeferral() {
 	l := g.leadership
-	minEntryCount := uint64(max(1, min(minBusyEntries, g.getTiming().HeartbeatInterval/(3*g.getMaxBatchDelay()))))
+	minEntryCount := uint64(minBusyEntries)
+	if g.getMaxBatchDelay() > g.getTiming().MaxBatchDelay {
+		minEntryCount = 1
+	}
 	isBusy := l.recentCommit >= l.earlierCommit+minEntryCount && l.earlierCommit >= l.firstIndex
 	if isBusy || l.deferral.isActive {
 		g.selectDeferringFollowers(isBusy)
@@ -104,21 +133,27 @@ func (g *group) sendDeferredHeartbeatResponse() {
 	}
 }
 
-// selectDeferringFollowers prefers those that were late most recently, and then those that would campaign last.
+// selectDeferringFollowers prefers those that acknowledge most slowly, and among similar ones those that would campaign last.
 func (g *group) selectDeferringFollowers(isBusy bool) {
 	l := g.leadership
 	var candidates []topology.StoreID
+	latencies := make(map[topology.StoreID]time.Duration, len(l.followers))
 	for store, progress := range g.getProgress() {
 		f := l.getFollower(store)
 		if f.isDeferring = false; isBusy && !g.state.isJoint() && !progress.IsLearner && progress.State == tracker.StateReplicate && g.isLive(f) && !f.isStalled {
-			candidates = append(candidates, store)
+			candidates, latencies[store] = append(candidates, store), f.estimateAppendLatency(g.store.now)
 		}
 	}
-	slices.SortFunc(candidates, func(first, second topology.StoreID) int {
-		return cmp.Or(cmp.Compare(l.getFollower(first).lastLateTime, l.getFollower(second).lastLateTime), cmp.Compare(g.getRank(first), g.getRank(second)))
-	})
 	l.deferral.isActive = len(candidates) > immediateFollowerCount
-	for _, store := range candidates[min(immediateFollowerCount, len(candidates)):] {
+	if !l.deferral.isActive {
+		return
+	}
+	similarLatency := slices.Sorted(maps.Values(latencies))[quorumPeerCount-1] * 9 / 8
+	slices.SortFunc(candidates, func(first, second topology.StoreID) int {
+		return cmp.Or(cmp.Compare(max(latencies[first], similarLatency), max(latencies[second], similarLatency)),
+			cmp.Compare(g.getRank(first), g.getRank(second)))
+	})
+	for _, store := range candidates[immediateFollowerCount:] {
 		l.getFollower(store).isDeferring = true
 	}
 }
@@ -147,7 +182,7 @@ func (g *group) deferAppend(to topology.StoreID, message, cause *Message) bool {
 	if len(f.deferredAppend.Entries) >= maxDeferredEntries || f.deferredBytes >= maxDeferredBytes {
 		g.sendDeferredAppend(to, f)
 	}
-	if _, lateAt, found := g.findLateTime(); found {
+	if lateAt, found := g.findLateTime(); found {
 		g.advanceAt(max(lateAt, g.store.now))
 	}
 	return true
@@ -155,6 +190,7 @@ func (g *group) deferAppend(to topology.StoreID, message, cause *Message) bool {
 
 func (g *group) sendDeferredAppend(to topology.StoreID, f *follower) {
 	if f.deferredAppend != nil {
+		f.recordSentMessage(f.deferredAppend, g.store.now)
 		g.store.send(to, f.deferredAppend)
 		f.deferredAppend, f.deferredBytes = nil, 0
 	}
@@ -180,31 +216,26 @@ func (d *appendDeferral) getLateDelay() time.Duration {
 	return d.meanCommitLatency*5/4 + lateCommitMargin
 }
 
-// findLateTime returns the oldest uncommitted entry that has not been hedged, and when it is late.
-func (g *group) findLateTime() (index uint64, lateAt clock.Instant, found bool) {
+// findLateTime returns when the oldest uncommitted entry that has not been hedged is late.
+func (g *group) findLateTime() (lateAt clock.Instant, found bool) {
 	deferral := &g.leadership.deferral
 	for _, appended := range g.listUncommitted() {
 		if deferral.isActive && appended.index > deferral.hedgedIndex {
-			return appended.index, appended.time.Add(deferral.getLateDelay()), true
+			return appended.time.Add(deferral.getLateDelay()), true
 		}
 	}
-	return 0, 0, false
+	return 0, false
 }
 
 // hedgeLateCommit sends the deferred appends if a commit is late, and replaces the followers that it waits for.
 func (g *group) hedgeLateCommit() {
 	l := g.leadership
-	index, lateAt, found := g.findLateTime()
+	lateAt, found := g.findLateTime()
 	if !found {
 		return
 	} else if g.store.now < lateAt {
 		g.advanceAt(lateAt)
 		return
-	}
-	for store, progress := range g.getProgress() {
-		if f := l.getFollower(store); !f.isDeferring && progress.Match < index {
-			f.lastLateTime = g.store.now
-		}
 	}
 	l.deferral.hedgedIndex = g.log.getLast().index
 	g.store.metrics.lateCommits.Inc()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/journal/journaltest"
 	"github.com/tyto-store/tyto/internal/rpc"
 )
 
@@ -61,6 +62,26 @@ func TestFollowerWithAStalledLogAnswersHeartbeatsThatCameWithEntries(t *testing.
 		c.proposeAtRate(2, 300, 900*time.Millisecond)
 		for _, follower := range c.getLeaderReplica(2).Status().Followers {
 			require.True(t, follower.IsLive)
+		}
+	})
+}
+
+func TestSlowFollowersStayDeferredAfterLateCommits(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		c.Network.SetDefaultConditions(rpc.Conditions{Delay: 300 * time.Microsecond})
+		c.proposeAtRate(1, 300, 300*time.Millisecond)
+		leader, slow := c.WaitForLeader(1), c.listImmediateFollowers()[0]
+		c.Network.SetConditions(slow.Name, leader.Name, rpc.Conditions{Delay: 10 * time.Millisecond})
+		for range 4 {
+			c.proposeAtRate(1, 300, 500*time.Millisecond)
+			immediate := c.listImmediateFollowers()
+			require.NotContains(t, listNames(immediate), slow.Name)
+			for _, delay := range []time.Duration{3 * time.Millisecond, 300 * time.Microsecond} {
+				for _, follower := range immediate[:2] {
+					c.Network.SetConditions(follower.Name, leader.Name, rpc.Conditions{Delay: delay})
+				}
+				c.proposeAtRate(1, 300, 20*time.Millisecond)
+			}
 		}
 	})
 }

@@ -439,9 +439,13 @@ func (g *group) sendRaftMessage(message *raftpb.Message, cause *Message) {
 			return
 		}
 	}
-	if !g.deferAppend(message.GetTo(), converted, cause) {
-		g.store.send(message.GetTo(), converted)
+	if g.deferAppend(message.GetTo(), converted, cause) {
+		return
 	}
+	if g.leadership != nil && len(converted.Entries) > 0 {
+		g.leadership.getFollower(message.GetTo()).recordSentMessage(converted, g.store.now)
+	}
+	g.store.send(message.GetTo(), converted)
 }
 
 // handleStorageResponse delays a vote or an acknowledgment until the log is synced.

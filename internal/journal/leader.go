@@ -276,6 +276,7 @@ func (g *group) acceptFollowerResponse(from topology.StoreID, response *Message)
 		return !f.hasLostEntries // The library would repeat the same append without a pause.
 	case response.isRaft(raftpb.MsgAppResp):
 		f.hasLostEntries, f.receivedIndex = false, max(f.receivedIndex, response.Index)
+		f.recordAcknowledgment(response.Index, g.store.now)
 		g.wakeForRelease()
 	}
 	return true

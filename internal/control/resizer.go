@@ -42,11 +42,10 @@ const (
 	// largeClusterSplitLoad. More gateways send the same accesses in more messages, which are what a leader pays for.
 	smallClusterSplitLoad, largeClusterSplitLoad = 60_000, 10_000
 	// One decision divides a shard into at most maxPartCount parts, each with about partLoadShare of the split load
-	// and at least minPartSampleCount sampled keys. The shard serves for splitPause between two splits.
+	// and at least minPartSampleCount sampled keys.
 	maxPartCount       = 8
 	partLoadShare      = 0.75
 	minPartSampleCount = 12
-	splitPause         = 50 * time.Millisecond
 	// Up to twice the split load, the mean of about meanLoadIntervalCount intervals must exceed it too. The backlog
 	// after a stall of the leader would otherwise split the shard.
 	meanLoadIntervalCount = 4
@@ -321,7 +320,7 @@ func (a *Agent) executeResize(ctx context.Context, replica *journal.Replica, dec
 		}
 	}
 	if decision.splitKeys != nil {
-		err = a.splitShard(ctx, replica, decision.splitKeys)
+		err = splitShard(ctx, replica, decision.splitKeys)
 	} else if decision.isMergeAttempt {
 		err = replica.Merge(ctx, config.MergeBytes)
 	}
@@ -332,17 +331,10 @@ func (a *Agent) executeResize(ctx context.Context, replica *journal.Replica, dec
 }
 
 // splitShard starts with the highest key, because the lower part keeps the shard's ID and its leader.
-func (a *Agent) splitShard(ctx context.Context, replica *journal.Replica, splitKeys [][]byte) error {
-	for index, key := range slices.Backward(splitKeys) {
-		if err := replica.Split(ctx, key, minRandomShardID+rand.Uint64N(maxRandomShardID-minRandomShardID)); err != nil || index == 0 {
-			return err
-		}
-		if !clock.Sleep(ctx, splitPause) {
-			return ctx.Err()
-		}
-		if replica = a.findReplica(replica.ShardID()); replica == nil {
-			return &journal.NotLeaderError{}
-		}
+func splitShard(ctx context.Context, replica *journal.Replica, splitKeys [][]byte) error {
+	var splits []*journal.SplitCommand
+	for _, key := range slices.Backward(splitKeys) {
+		splits = append(splits, &journal.SplitCommand{Key: key, ShardId: minRandomShardID + rand.Uint64N(maxRandomShardID-minRandomShardID)})
 	}
-	return nil
+	return replica.SplitAtKeys(ctx, splits)
 }

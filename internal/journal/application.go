@@ -37,7 +37,8 @@ type StateMachine interface {
 	Committed()
 	// RevokeLeases returns nil once no lease granted from a ReadView can be used any more. It is
 	// called before a planned transfer, split or merge, while the replica refuses reads. If the
-	// operation is abandoned, reads resume in the same term.
+	// operation is abandoned, reads resume in the same term. A leaseless shard goes on serving ReadQuorum, which
+	// must grant no lease. Its split calls RevokeLeases again after the last of those reads.
 	RevokeLeases(ctx context.Context) error
 	// MergeLocal deterministically adds the shard-local state of the absorbed right neighbor to this
 	// shard's. batch.Shard() is the merged range. Only Close follows it.

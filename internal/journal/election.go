@@ -236,13 +236,18 @@ func (g *group) handleResignation(from topology.StoreID, message *Message) {
 	if message.IsSlow {
 		g.recordSlowHandover(from)
 	}
+	g.electSuccessor(g.getTiming().HeartbeatInterval)
+}
+
+// electSuccessor makes election.successor campaign at once, without a pre-vote. The other voters wait successorTimeout for it.
+func (g *group) electSuccessor(successorTimeout time.Duration) {
 	delay := g.getRankDelay()
-	if message.Successor != 0 {
-		delay += g.getTiming().HeartbeatInterval
+	if g.election.successor != 0 {
+		delay += successorTimeout
 	}
 	g.scheduleCampaign(delay)
 	_ = g.node.ForgetLeader()
-	if message.Successor == g.store.ID() && g.mayCampaign() {
+	if g.election.successor == g.store.ID() && g.mayCampaign() {
 		g.scheduleCampaign(g.getTiming().getStagger()) // In case an unapplied membership change delays it.
 		g.stepLocal(raftpb.MsgTimeoutNow)
 	}

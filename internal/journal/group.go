@@ -6,6 +6,7 @@ import (
 	"log"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -58,6 +59,8 @@ type group struct {
 	// isMarkedRestored is IsRestored of the last mark that was enqueued.
 	isMarkedRestored bool
 
+	// followedLeader is read without the mutex.
+	followedLeader atomic.Pointer[followedLeader]
 	// leaseNonce identifies the read grants for this group. newestRound is the term and the round of its newest heartbeat.
 	leaseNonce  int64
 	newestRound position
@@ -146,7 +149,7 @@ func (g *group) openNode() {
 	g.node, g.role, g.leader, g.needsSnapshot = node, raft.StateFollower, 0, false
 	g.formerVoters, g.recovery.rivals = g.listFormerVoters(), rivalCheck{}
 	if g.postponeElection(); g.recovery.isComplete && g.log.term == initialTerm {
-		g.scheduleFirstCampaign()
+		g.startFirstElection()
 	}
 	g.processReady(nil)
 	g.advance()
@@ -165,6 +168,7 @@ func (g *group) closeNode() {
 		g.timer.Stop()
 		g.timerDeadline = 0
 	}
+	g.withdrawFollowedLeader()
 	g.closeReplica()
 }
 

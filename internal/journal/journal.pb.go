@@ -468,11 +468,13 @@ func (x *Entry) GetData() []byte {
 
 // SplitCommand gives the keys from key upwards to a new shard.
 type SplitCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	ShardId       uint64                 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	ShardId uint64                 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	// The store that campaigns first in the new shard, or 0. It changes no state, and protocol version 4 ignores it.
+	FirstCandidate uint64 `protobuf:"varint,3,opt,name=first_candidate,json=firstCandidate,proto3" json:"first_candidate,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SplitCommand) Reset() {
@@ -515,6 +517,13 @@ func (x *SplitCommand) GetKey() []byte {
 func (x *SplitCommand) GetShardId() uint64 {
 	if x != nil {
 		return x.ShardId
+	}
+	return 0
+}
+
+func (x *SplitCommand) GetFirstCandidate() uint64 {
+	if x != nil {
+		return x.FirstCandidate
 	}
 	return 0
 }
@@ -1929,10 +1938,11 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\";\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"d\n" +
 	"\fSplitCommand\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
-	"\bshard_id\x18\x02 \x01(\x04R\ashardId\"\x8a\x01\n" +
+	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12'\n" +
+	"\x0ffirst_candidate\x18\x03 \x01(\x04R\x0efirstCandidate\"\x8a\x01\n" +
 	"\bLogFrame\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.tyto.journal.LogRecordR\arecords\x124\n" +
 	"\x16previous_segment_bytes\x18\x02 \x01(\x03R\x14previousSegmentBytes\x12\x15\n" +

@@ -151,6 +151,7 @@ func (m *SplitCommand) CloneVT() *SplitCommand {
 	}
 	r := new(SplitCommand)
 	r.ShardId = m.ShardId
+	r.FirstCandidate = m.FirstCandidate
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -773,6 +774,9 @@ func (this *SplitCommand) EqualVT(that *SplitCommand) bool {
 		return false
 	}
 	if this.ShardId != that.ShardId {
+		return false
+	}
+	if this.FirstCandidate != that.FirstCandidate {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1796,6 +1800,11 @@ func (m *SplitCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstCandidate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstCandidate))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.ShardId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardId))
@@ -3275,6 +3284,9 @@ func (m *SplitCommand) SizeVT() (n int) {
 	if m.ShardId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardId))
 	}
+	if m.FirstCandidate != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstCandidate))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4725,6 +4737,25 @@ func (m *SplitCommand) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShardId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstCandidate", wireType)
+			}
+			m.FirstCandidate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstCandidate |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8846,6 +8877,25 @@ func (m *SplitCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShardId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstCandidate", wireType)
+			}
+			m.FirstCandidate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstCandidate |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -40,7 +40,7 @@ func (r *Replica) Merge(ctx context.Context, maxBytes int) error {
 	if err := r.CheckMerge(maxBytes); err != nil {
 		return err
 	}
-	term, err := r.suspend(ctx, g.checkMergeState)
+	term, err := r.suspend(ctx, false, g.checkMergeState)
 	if err != nil {
 		return err
 	}
@@ -52,7 +52,7 @@ func (r *Replica) Merge(ctx context.Context, maxBytes int) error {
 		r.resume(term)
 		return err
 	}
-	return r.proposeRangeChange(ctx, term, []byte{freezeEntry}, func() bool { return g.state.IsFrozen })
+	return r.proposeRangeChange(ctx, term, [][]byte{{freezeEntry}}, func() bool { return g.state.IsFrozen })
 }
 
 // CheckMerge returns the error with which Merge would refuse the shard now, or nil.
@@ -280,9 +280,9 @@ func (s *Store) handleMerge(ctx context.Context, _ rpc.Peer, request *MergeReque
 	}
 	// A handle's range never changes, so left is still the neighbor. Its leases end because the new
 	// state machine would not know of them.
-	term, err := left.suspend(ctx, func() error { return nil })
+	term, err := left.suspend(ctx, false, func() error { return nil })
 	if err == nil {
-		err = left.proposeRangeChange(ctx, term, append([]byte{mergeEntry}, command...), func() bool {
+		err = left.proposeRangeChange(ctx, term, [][]byte{append([]byte{mergeEntry}, command...)}, func() bool {
 			return left.group.replica != nil && isMergedInto(right.Shard, left.group.state.Shard)
 		})
 	}

@@ -103,7 +103,7 @@ func (s *Store) handleEnvelope(_ rpc.Peer, envelope *Envelope, _ func(*rpc.Empty
 				s.handlePing(envelope.FromStore, message)
 				continue
 			}
-			if s.keepEarlyReport(envelope.FromStore, message) {
+			if s.keepEarlyReport(envelope.FromStore, message) || s.keepEarlyVoteRequest(envelope.FromStore, message) {
 				continue
 			}
 			s.handleEarlyPoll(envelope.FromStore, message)

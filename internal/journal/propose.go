@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -145,7 +147,7 @@ func (g *group) proposeQueued() {
 		queue.lastEntry = g.store.now
 		queue.pending = append(queue.pending, pendingEntry{g.log.getLast().index + 1, proposals})
 		g.store.metrics.commands.Add(float64(len(proposals)))
-		g.proposeEntry(data)
+		g.proposeEntries(data)
 		g.sendDeferredRound()
 	}
 }
@@ -157,12 +159,17 @@ func (g *group) getMaxBatchDelay() time.Duration {
 	return max(g.getTiming().MaxBatchDelay, min(congestionDelay, maxCongestionDelay))
 }
 
-func (g *group) proposeEntry(data []byte) {
+// proposeEntries appends one entry for each element of data. They travel in one message, and so usually commit together.
+func (g *group) proposeEntries(data ...[]byte) {
+	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(g.store.ID())}
+	for _, entryData := range data {
+		message.Entries = append(message.Entries, &raftpb.Entry{Data: entryData})
+	}
 	// The library drops only the proposals of a replica that does not lead.
-	if err := g.node.Propose(data); err != nil {
+	if err := g.node.Step(message); err != nil {
 		panic(fmt.Errorf("propose to shard %d: %w", g.id, err))
 	}
-	g.store.metrics.entries.Inc()
+	g.store.metrics.entries.Add(float64(len(data)))
 	g.processReady(nil)
 }
 

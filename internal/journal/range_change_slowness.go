@@ -46,7 +46,7 @@ func (g *group) probeDiskDuringRangeChange() {
 		return
 	}
 	if latest := g.leadership.rangeChange.latest; latest.syncTime != 0 && g.store.now.Sub(latest.commitTime) >= g.getTiming().StallTimeout {
-		g.proposeEntry(nil)
+		g.proposeEntries([]byte(nil))
 		g.trackLastEntry(&entryTimes{})
 	}
 }

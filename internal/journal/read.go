@@ -87,7 +87,7 @@ func (r *Replica) ReadUnconfirmed(ctx context.Context, term uint64, read func(vi
 // TryReadUnconfirmed is ReadUnconfirmed, except that it returns ErrWouldBlock instead of waiting.
 func (r *Replica) TryReadUnconfirmed(term uint64, read func(view ReadView) error) error {
 	current := r.lease.Load()
-	if current.term != term || !current.isReadable {
+	if current.term != term || !current.isQuorumReadable {
 		return ErrWouldBlock
 	}
 	return r.runRead(current, ReadQuorum, read)
@@ -156,6 +156,9 @@ func (r *Replica) newNotLeaderError() error {
 }
 
 func (r *Replica) isProven(current *lease, mode ReadMode) bool {
+	if mode == ReadQuorum {
+		return current.isQuorumReadable
+	}
 	return current.isReadable && (mode != ReadLease || r.group.store.config.Clock.Now() < current.expiry || failpoint.IsEnabled("read-after-leader-lease"))
 }
 

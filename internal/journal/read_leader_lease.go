@@ -14,7 +14,9 @@ type leaseState struct {
 	historyHash uint64
 	// isReadable is true if the leader has satisfied I4 and has not suspended reads.
 	isReadable bool
-	readEpoch  uint64
+	// isQuorumReadable is isReadable for ReadQuorum.
+	isQuorumReadable bool
+	readEpoch        uint64
 	// round is the newest confirmed round, which gives a lease from start to expiry.
 	round, start, expiry clock.Instant
 }
@@ -43,7 +45,8 @@ func (g *group) publishLease() {
 	if l := g.leadership; l != nil {
 		state.term, state.readEpoch, state.round = l.term, l.readEpoch, l.confirmedRound
 		state.historyHash = g.hashHistory(l.term)
-		state.isReadable = g.isEstablished() && l.suspension == nil && l.confirmedRound != 0
+		state.isQuorumReadable = g.isEstablished() && l.confirmedRound != 0 && (l.suspension == nil || l.suspension.allowsQuorumReads)
+		state.isReadable = state.isQuorumReadable && l.suspension == nil
 		state.start = l.confirmedRound.Add(-l.maxRoundLead)
 		state.expiry = state.start.Add(clock.SubtractDriftMargin(g.getTiming().LeaseDuration))
 	}

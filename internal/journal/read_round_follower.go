@@ -19,16 +19,16 @@ func (g *group) publishFollowedLeader(leader topology.StoreID, response *Message
 		return
 	}
 	followed := followedLeader{store: leader, term: response.Term, bootID: response.BootId}
-	if current := g.replica.followedLeader.Load(); current == nil || *current != followed {
-		g.replica.followedLeader.Store(new(followed))
+	if current := g.followedLeader.Load(); current == nil || *current != followed {
+		g.followedLeader.Store(new(followed))
 	}
 }
 
 // withdrawFollowedLeader must precede every message and every reply that depends on a new term or vote, a fence, a
 // supersession or a new boot ID.
 func (g *group) withdrawFollowedLeader() {
-	if g.replica != nil && !failpoint.IsEnabled("confirm-former-leader") {
-		g.replica.followedLeader.Store(nil)
+	if !failpoint.IsEnabled("confirm-former-leader") {
+		g.followedLeader.Store(nil)
 	}
 }
 
@@ -43,7 +43,7 @@ func (s *Store) handleReadRound(_ rpc.Peer, request *ReadRoundRequest, reply fun
 	if request.ToStore == s.ID() && s.ctx.Err() == nil && !s.config.View.IsSuperseded() {
 		for index, item := range request.Items {
 			if replica := s.Replica(item.ShardId); replica != nil {
-				followed := replica.followedLeader.Load()
+				followed := replica.group.followedLeader.Load()
 				response.IsConfirmed[index] = followed != nil && *followed == followedLeader{request.FromStore, item.Term, item.BootId}
 			}
 		}

@@ -21,9 +21,8 @@ type Replica struct {
 	// rebuilds is nil while the state is tentative.
 	rebuilds atomic.Pointer[RebuildSet]
 	// readQuorum is nil unless the replica leads, and was made for quorumVoters, which the store's mutex guards.
-	readQuorum     atomic.Pointer[readQuorum]
-	quorumVoters   []topology.StoreID
-	followedLeader atomic.Pointer[followedLeader]
+	readQuorum   atomic.Pointer[readQuorum]
+	quorumVoters []topology.StoreID
 	// readLease is nil unless the replica is a follower with one.
 	readLease       atomic.Pointer[readLease]
 	roster          atomic.Pointer[[]topology.NodeID]

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -20,40 +21,74 @@ const (
 	earlyFlushTimeout  = time.Second
 )
 
-// Split gives the keys from key upwards to a new shard with the same voters. newShard must never have
-// been used. The handle is closed when Split succeeds. After ErrOutcomeUnknown the split may still
-// take effect; after any other error it does not.
-//
-// The leases on the whole shard end before the split is proposed, and reads stay suspended until it
-// is applied or the term ends. A later leader applies it before serving. So the new shard's first
-// leader has no lease to wait for (I4).
+// Split is SplitAtKeys for one key.
 func (r *Replica) Split(ctx context.Context, key []byte, newShard topology.ShardID) error {
+	return r.SplitAtKeys(ctx, []*SplitCommand{{Key: key, ShardId: newShard}})
+}
+
+// SplitAtKeys gives the keys from each Key upwards to a new shard with the same voters. splits must be in descending order of
+// Key, and each ShardId must never have been used. The handle is closed when SplitAtKeys succeeds. After ErrOutcomeUnknown
+// any prefix of splits may still take effect; after any other error none does.
+//
+// The leases on the whole shard end before the splits are proposed, and reads stay suspended until all
+// are applied or the term ends. A later leader applies them before serving. So a new shard's first
+// leader has no lease to wait for (I4). Quorum reads continue until the handle closes: in this term no
+// follower learns of the commit before that (I16), and a later term fails their proof.
+func (r *Replica) SplitAtKeys(ctx context.Context, splits []*SplitCommand) error {
 	g := r.group
-	command, err := (&SplitCommand{Key: key, ShardId: newShard}).MarshalVT()
-	if err != nil {
-		return err
-	}
 	r.flushVoters(ctx)
-	term, err := r.suspend(ctx, func() error {
-		shard := g.state.Shard
-		if !shard.Contains(key) || bytes.Equal(key, shard.StartKey) || newShard == 0 || g.store.groups[newShard] != nil {
-			return fmt.Errorf("journal: cannot split shard %d [%q, %q) at %q into shard %d", g.id, shard.StartKey, shard.EndKey, key, newShard)
+	var entries [][]byte
+	term, err := r.suspend(ctx, true, func() (err error) {
+		if err := g.checkSplits(splits); err != nil {
+			return err
 		}
-		if !g.isMembershipApplied() || g.leadership.isChangingVoters {
-			return fmt.Errorf("%w: shard %d is replacing a voter", ErrBusy, g.id)
-		}
-		// With a bare majority, one more failure would leave the new shard on fewer than five disks.
-		if healthyCount := g.countHealthySuccessors(); 2*healthyCount < len(shard.Voters) {
-			return fmt.Errorf("%w: shard %d has only %d healthy followers", ErrBusy, g.id, healthyCount)
-		}
-		return nil
+		entries, err = g.encodeSplits(splits)
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	return r.proposeRangeChange(ctx, term, append([]byte{splitEntry}, command...), func() bool {
-		return g.replica != nil && !g.replica.Shard().Contains(key)
+	return r.proposeRangeChange(ctx, term, entries, func() bool {
+		return g.replica != nil && !g.replica.Shard().Contains(splits[len(splits)-1].Key)
 	})
+}
+
+func (g *group) checkSplits(splits []*SplitCommand) error {
+	if len(splits) == 0 {
+		return fmt.Errorf("journal: the split of shard %d has no key", g.id)
+	}
+	shard := g.state.Shard.CloneVT()
+	for index, split := range splits {
+		isUsed := g.store.groups[split.ShardId] != nil ||
+			slices.ContainsFunc(splits[:index], func(earlier *SplitCommand) bool { return earlier.ShardId == split.ShardId })
+		if !shard.Contains(split.Key) || bytes.Equal(split.Key, shard.StartKey) || split.ShardId == 0 || isUsed {
+			return fmt.Errorf("journal: cannot split shard %d [%q, %q) at %q into shard %d",
+				g.id, shard.StartKey, shard.EndKey, split.Key, split.ShardId)
+		}
+		shard.EndKey = split.Key
+	}
+	if !g.isMembershipApplied() || g.leadership.isChangingVoters {
+		return fmt.Errorf("%w: shard %d is replacing a voter", ErrBusy, g.id)
+	}
+	// With a bare majority, one more failure would leave a new shard on fewer than five disks.
+	if healthyCount := g.countHealthySuccessors(); 2*healthyCount < len(shard.Voters) {
+		return fmt.Errorf("%w: shard %d has only %d healthy followers", ErrBusy, g.id, healthyCount)
+	}
+	return nil
+}
+
+// encodeSplits returns the data of one entry for each split.
+func (g *group) encodeSplits(splits []*SplitCommand) (entries [][]byte, err error) {
+	candidates := g.listFirstCandidates()
+	for index, split := range splits {
+		candidate := candidates[(g.state.Shard.Generation+uint64(index))%uint64(len(candidates))].Store
+		command, err := (&SplitCommand{Key: split.Key, ShardId: split.ShardId, FirstCandidate: candidate}).MarshalVT()
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, append([]byte{splitEntry}, command...))
+	}
+	return entries, nil
 }
 
 // flushVoters empties the voters' memtables while the shard still serves. The flush that applies a split then has
@@ -122,66 +157,138 @@ func (s *ShardState) absorbRange(right *ShardState) {
 	s.addFormerVoterNodes(slices.Concat(right.FormerVoterNodes, listStoreNodes(right.listVoters()))...)
 }
 
-// applySplit moves no data: it stores two descriptors and copies the shard-local state.
-func (w *worker) applySplit(entry *raftpb.Entry) error {
-	g, store := w.group, w.group.store
-	command := &SplitCommand{}
-	if err := command.UnmarshalVT(entry.Data[1:]); err != nil {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	left := w.advanceState(entry)
-	right := left.splitRange(command)
-	right.Origin = &SplitOrigin{ParentId: g.id, Term: entry.GetTerm(), Index: entry.GetIndex()}
-	right.inheritTermGaps(left)
-	origins := left.listOrigins()
-	right.AncestorOrigins = origins[:min(len(origins), maxAncestorOrigins)]
+// splitPart is the new shard of one split entry.
+type splitPart struct {
+	state          *ShardState
+	firstCandidate topology.StoreID
 	// A store that lags behind a merge and this split may have had a replica of the new shard already.
-	_, wasRemoved, err := getValue(store.db, makeTombstoneKey(right.Shard.Id))
-	if err != nil {
-		return err
-	}
-
-	store.update(g.closeReplica)
-	w.closeMachine()
-	err = store.db.writeDurably(func(batch *pebble.Batch) error {
-		if wasRemoved {
-			return errors.Join(deleteKeysFrom(batch, right.Shard, nil), setShardState(batch, left))
-		}
-		reader := &stateReader{source: store.db.DB, shard: left.Shard}
-		err := reader.ScanLocal(nil, func(key, value []byte) error {
-			return batch.Set(appendLocalKey(nil, right.Shard.Id, key), value, nil)
-		})
-		return errors.Join(err, setShardState(batch, left), setShardState(batch, right))
-	})
-	if err != nil {
-		return err
-	}
-	var created []*group
-	store.update(func() {
-		g.noteRangeChange(left, entry)
-		if !wasRemoved {
-			child := store.addGroup(right, &shardLog{})
-			child.election.isUrgent = true
-			child.recovery.isFirstReplica = true // The parent's recovery may complete later.
-			child.recovery.isRolledBack = child.recovery.isRolledBack || g.recovery.isRolledBack
-			if g.recovery.isCommittedAfterStart(position{entry.GetTerm(), entry.GetIndex()}) {
-				child.skipRecovery()
-			}
-			created = append(created, child)
-		}
-	})
-	store.metrics.splits.Inc()
-	g.logger.Info("applied a split", "new_shard", right.Shard.Id)
-	if err := store.openGroups(created); err != nil {
-		return err
-	}
-	return w.openMachine()
+	wasRemoved bool
 }
 
-// noteRangeChange ends the suspension, while the group has no handle.
-func (g *group) noteRangeChange(state *ShardState, entry *raftpb.Entry) {
-	if g.leadership != nil {
-		g.leadership.suspension = nil
+func holdsSplit(entry *raftpb.Entry) bool {
+	return entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 && entry.Data[0] == splitEntry
+}
+
+// planSplits returns the state after the split entries, and the part that each creates.
+func (w *worker) planSplits(entries []*raftpb.Entry) (left *ShardState, parts []splitPart, err error) {
+	left = w.group.state
+	for _, entry := range entries {
+		command := &SplitCommand{}
+		if err := command.UnmarshalVT(entry.Data[1:]); err != nil {
+			return nil, nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+		left = left.advanceTo(entry)
+		right := left.splitRange(command)
+		right.Origin = &SplitOrigin{ParentId: w.group.id, Term: entry.GetTerm(), Index: entry.GetIndex()}
+		right.inheritTermGaps(left)
+		origins := left.listOrigins()
+		right.AncestorOrigins = origins[:min(len(origins), maxAncestorOrigins)]
+		_, wasRemoved, err := getValue(w.group.store.db, makeTombstoneKey(right.Shard.Id))
+		if err != nil {
+			return nil, nil, err
+		}
+		parts = append(parts, splitPart{right, command.FirstCandidate, wasRemoved})
 	}
-	g.noteApplied(state, []*raftpb.Entry{entry})
+	return left, parts, nil
+}
+
+// write stores the part's descriptor and a copy of the shard-local state of parent, or deletes the keys of a removed part.
+func (p *splitPart) write(batch *pebble.Batch, parent *stateReader) error {
+	if p.wasRemoved {
+		return deleteKeysFrom(batch, p.state.Shard, nil)
+	}
+	err := parent.ScanLocal(nil, func(key, value []byte) error {
+		return batch.Set(appendLocalKey(nil, p.state.Shard.Id, key), value, nil)
+	})
+	return errors.Join(err, setShardState(batch, p.state))
+}
+
+// applySplits applies the split entries at the start of entries with one flush, and returns how many. It moves no data.
+func (w *worker) applySplits(entries []*raftpb.Entry) (int, error) {
+	g, store := w.group, w.group.store
+	isOther := func(entry *raftpb.Entry) bool { return !holdsSplit(entry) || entry.GetTerm() != entries[0].GetTerm() }
+	if count := slices.IndexFunc(entries, isOther); count >= 0 {
+		entries = entries[:count]
+	}
+	left, parts, err := w.planSplits(entries)
+	if err != nil {
+		return 0, err
+	}
+	if slices.ContainsFunc(parts, func(part splitPart) bool { return part.wasRemoved }) {
+		w.closeSplitReplica()
+	}
+	err = store.db.writeDurably(func(batch *pebble.Batch) error {
+		err := setShardState(batch, left)
+		for _, part := range parts {
+			err = errors.Join(err, part.write(batch, &stateReader{source: store.db.DB, shard: left.Shard}))
+		}
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	w.closeSplitReplica()
+	var created []*group
+	store.update(func() {
+		g.noteRangeChange(left, entries...)
+		for _, part := range parts {
+			if !part.wasRemoved {
+				created = append(created, g.addSplitPart(part))
+			}
+		}
+	})
+	store.metrics.splits.Add(float64(len(parts)))
+	for _, part := range parts {
+		g.logger.Info("applied a split", "new_shard", part.state.Shard.Id)
+	}
+	if err := store.openGroups(created); err != nil {
+		return 0, err
+	}
+	return len(entries), w.openMachine()
+}
+
+func (g *group) addSplitPart(part splitPart) *group {
+	child := g.store.addGroup(part.state, &shardLog{})
+	child.election.isUrgent, child.election.successor = true, part.firstCandidate
+	child.recovery.isFirstReplica = true // The parent's recovery may complete later.
+	child.recovery.isRolledBack = child.recovery.isRolledBack || g.recovery.isRolledBack
+	if g.recovery.isCommittedAfterStart(position{part.state.Origin.Term, part.state.Origin.Index}) {
+		child.skipRecovery()
+	}
+	return child
+}
+
+// closeSplitReplica closes the handle and its state machine, if they are open. The replica goes on confirming its leader's reads.
+func (w *worker) closeSplitReplica() {
+	g, store := w.group, w.group.store
+	if w.replica == nil {
+		return
+	}
+	hasServedReads := false
+	store.update(func() {
+		if l := g.leadership; l != nil && l.suspension != nil && l.suspension.allowsQuorumReads {
+			hasServedReads, l.suspension.allowsQuorumReads = true, false
+			l.readEpoch++
+			g.publishLease()
+		}
+	})
+	// The application may have stamped the results of those reads. The call has no lease to wait for, so it fails
+	// only if the term has ended, and the stamps with it.
+	if hasServedReads && !failpoint.IsEnabled("keep-stamps-across-split") {
+		_ = w.replica.machine.RevokeLeases(store.ctx)
+	}
+	store.update(func() {
+		followed := g.followedLeader.Load()
+		g.closeReplica()
+		g.followedLeader.Store(followed)
+	})
+	w.closeMachine()
+}
+
+// noteRangeChange ends the suspension, unless more of its splits follow, while the group has no handle.
+func (g *group) noteRangeChange(state *ShardState, entries ...*raftpb.Entry) {
+	if l := g.leadership; l != nil && (l.rangeChange == nil || state.AppliedIndex >= l.rangeChange.change.index) {
+		l.suspension = nil
+	}
+	g.noteApplied(state, entries)
 }

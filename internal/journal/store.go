@@ -88,6 +88,7 @@ type Store struct {
 	// earlyFlush is the result of the last startEarlyFlush while that is in progress, and otherwise nil.
 	earlyFlush         chan struct{}
 	earlyPolls         earlyPolls
+	earlyVoteRequests  []earlyVoteRequest
 	tickCount          int
 	lastTick           clock.Instant
 	isDiskStalled      bool
@@ -389,6 +390,7 @@ func (s *Store) tick(isDiskStalled bool) {
 	s.pacing.updateMargin(time.Duration(s.latencyMeter.latencies.QueueingNanoseconds))
 	s.tickMarker()
 	s.expireEarlyReports()
+	s.expireEarlyVoteRequests()
 	s.discardContactsAfterPause(pause)
 	s.tickGroups(pause)
 	s.sendKeepalives()

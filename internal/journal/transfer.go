@@ -15,11 +15,13 @@ import (
 // stop once the leases are revoked, and stay queued.
 type suspension struct {
 	areLeasesRevoked bool
+	// allowsQuorumReads exempts the reads in ReadQuorum mode, which grant no lease.
+	allowsQuorumReads bool
 }
 
 // suspend waits for an established leader, runs check, stops reads and ends the application's leases.
-// After a nil result the caller must end the term or the handle, or call resume.
-func (r *Replica) suspend(ctx context.Context, check func() error) (term uint64, err error) {
+// After a nil result the caller must end the term or the handle, or call resume. allowsQuorumReads applies only to a leaseless shard.
+func (r *Replica) suspend(ctx context.Context, allowsQuorumReads bool, check func() error) (term uint64, err error) {
 	g := r.group
 	err = r.waitAsLeader(ctx, 0, func(l *leadership) (bool, error) {
 		if l.suspension != nil {
@@ -31,7 +33,7 @@ func (r *Replica) suspend(ctx context.Context, check func() error) (term uint64,
 		if err := check(); err != nil {
 			return false, err
 		}
-		term, l.suspension = l.term, &suspension{}
+		term, l.suspension = l.term, &suspension{allowsQuorumReads: allowsQuorumReads && !g.grantsLeases()}
 		g.sendDeferredAppends()
 		l.readEpoch++
 		g.publishLease()
@@ -72,7 +74,7 @@ func (r *Replica) TransferLeadership(ctx context.Context, to topology.StoreID) e
 	if to == g.store.ID() {
 		return r.updateLeader(0, func(*leadership) error { return nil })
 	}
-	term, err := r.suspend(ctx, func() error {
+	term, err := r.suspend(ctx, true, func() error {
 		if len(g.listSuccessors(to)) == 0 {
 			return fmt.Errorf("journal: shard %d has no healthy voter to hand over to (requested store %d)", g.id, to)
 		}
@@ -169,12 +171,12 @@ func (s *Store) GetLastHandoverTime() clock.Instant {
 	return s.lastHandover
 }
 
-// proposeRangeChange proposes the entry that ends a suspension, and waits until isApplied, which runs
+// proposeRangeChange proposes the entries that end a suspension, and waits until isApplied, which runs
 // under the store's mutex, is true.
-func (r *Replica) proposeRangeChange(ctx context.Context, term uint64, entry []byte, isApplied func() bool) error {
+func (r *Replica) proposeRangeChange(ctx context.Context, term uint64, entries [][]byte, isApplied func() bool) error {
 	g := r.group
 	err := r.updateLeader(term, func(*leadership) error {
-		g.proposeEntry(entry)
+		g.proposeEntries(entries...)
 		g.trackRangeChange()
 		return nil
 	})

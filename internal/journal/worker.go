@@ -183,8 +183,8 @@ func (w *worker) applyPrefix(entries []*raftpb.Entry) (int, error) {
 		return w.applyCommands(entries[:count])
 	case first.GetType() == raftpb.EntryConfChangeV2:
 		return 1, w.applyMembershipChange(first)
-	case first.GetType() == raftpb.EntryNormal && first.Data[0] == splitEntry:
-		return 1, w.applySplit(first)
+	case holdsSplit(first):
+		return w.applySplits(entries)
 	case first.GetType() == raftpb.EntryNormal && first.Data[0] == mergeEntry:
 		return 1, w.applyMerge(first)
 	case decodeHistoryID(first) != 0:
@@ -193,14 +193,15 @@ func (w *worker) applyPrefix(entries []*raftpb.Entry) (int, error) {
 	return 0, fmt.Errorf("unknown format of an entry of type %v", entries[0].GetType())
 }
 
-// advanceState returns a copy of the applied state, positioned at entry. It shares the descriptor.
-func (w *worker) advanceState(entry *raftpb.Entry) *ShardState {
-	state := w.group.state
+func (w *worker) advanceState(entry *raftpb.Entry) *ShardState { return w.group.state.advanceTo(entry) }
+
+// advanceTo returns a copy of s, positioned at entry. It shares the descriptor.
+func (s *ShardState) advanceTo(entry *raftpb.Entry) *ShardState {
 	return &ShardState{
-		Shard: state.Shard, OutgoingVoters: state.OutgoingVoters, AppliedIndex: entry.GetIndex(), AppliedTerm: entry.GetTerm(),
-		StartBoundary: state.StartBoundary, EndBoundary: state.EndBoundary, IsFrozen: state.IsFrozen,
-		Origin: state.Origin, AncestorOrigins: state.AncestorOrigins, TermGaps: state.listTermGapsAfter(entry),
-		InheritedTermGaps: state.InheritedTermGaps, FormerVoterNodes: state.FormerVoterNodes,
+		Shard: s.Shard, OutgoingVoters: s.OutgoingVoters, AppliedIndex: entry.GetIndex(), AppliedTerm: entry.GetTerm(),
+		StartBoundary: s.StartBoundary, EndBoundary: s.EndBoundary, IsFrozen: s.IsFrozen,
+		Origin: s.Origin, AncestorOrigins: s.AncestorOrigins, TermGaps: s.listTermGapsAfter(entry),
+		InheritedTermGaps: s.InheritedTermGaps, FormerVoterNodes: s.FormerVoterNodes,
 	}
 }
 

@@ -13,6 +13,7 @@ func TestQuorumReadRules(t *testing.T) {
 		{failpoint: "read-round-hides-boot-ids", directory: "internal/journal", run: "I3FollowerConfirmsNoReadRound"},
 		{failpoint: "keep-responses-of-earlier-boot", directory: "internal/journal", run: "I3ReadRoundIsNotConfirmed"},
 		{failpoint: "use-roster-in-quorum-mode", directory: "internal/metadata/client", run: "QuorumModeAsksNoFollower"},
+		{failpoint: "keep-stamps-across-split", directory: "internal/metadata/client", run: "RecordReadDuringASplit", expected: "stale read"},
 		{failpoint: "keep-records-of-closed-shard", directory: "internal/metadata/server"},
 		{failpoint: "cache-record-during-write", directory: "internal/metadata/server"},
 		{failpoint: "keep-record-until-committed", directory: "internal/metadata/server"},

@@ -1,0 +1,31 @@
+package client_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+)
+
+func TestRecordReadDuringASplitIsNotValidatedByTheOldLeader(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startLeaselessCluster(t)
+		time.Sleep(time.Second)
+		leader, replica := f.findLeader("7/")
+		leader.Disk.SetDelay(20 * time.Millisecond)
+		splitErrors := make(chan error, 1)
+		go func() { splitErrors <- replica.Split(f.ctx, keys.EncodeObject(bucketID, "4"), 1000) }()
+		time.Sleep(5 * time.Millisecond)
+		require.Equal(t, computeMD5("old"), f.readObject("7/").Md5)
+		require.Empty(t, splitErrors, "the read has waited for the split")
+		require.NoError(t, <-splitErrors)
+		leader.Disk.SetDelay(0)
+
+		f.putObject("7/", makeObject("new"))
+		require.Equal(t, computeMD5("new"), f.readObject("7/").Md5, "stale read")
+	})
+}

@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
 )
@@ -35,9 +34,7 @@ func BenchmarkOneShard(b *testing.B) {
 	cluster := journaltest.Start(b, journaltest.Config{
 		NewApplication: func(*node) journal.Application { return &keyValueApplication{isBlind: true} },
 		Configure: func(node *node, config *journal.Config) {
-			realDisk, err := disk.Open(b.TempDir())
-			require.NoError(b, err)
-			config.Disk, config.Timing.MaxBatchDelay = realDisk, *batchDelay
+			config.Disk, config.Timing.MaxBatchDelay = openRealDisk(b), *batchDelay
 			config.CacheBytes, config.MemtableBytes, config.SegmentBytes = 0, 0, 0
 			config.Registerer = prometheus.WrapRegistererWith(prometheus.Labels{"node": node.Name}, registry)
 		},

@@ -13,6 +13,9 @@ func (s *Store) SetUnreplicated(key, value []byte) error {
 	return s.db.Set(appendTableKey(nil, 0, key), value, pebble.NoSync)
 }
 
+// CountFlushes returns the number of flushes of the store's database.
+func (s *Store) CountFlushes() int64 { return s.db.Metrics().Flush.Count }
+
 // SendSnapshot sends the applied state of any replica.
 func (s *Store) SendSnapshot(ctx context.Context, shard topology.ShardID, to topology.StoreID) error {
 	_, err := s.sendSnapshot(ctx, shard, to)

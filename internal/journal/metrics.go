@@ -76,7 +76,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	m.transfers = newCounter("leader_transfers", "Leaderships passed to a chosen successor, for any reason.")
 	m.handovers = newCounter("leader_handovers", "Attempts to give up a leadership because this node was slow, partitioned or short of space.")
 	m.snapshots = newCounter("installed_snapshots", "Snapshots installed.")
-	m.earlyFlushes = newCounter("early_flushes", "Flushes ahead of a split or an incoming snapshot, which would otherwise block writes for that long.")
+	m.earlyFlushes = newCounter("early_flushes", "Flushes ahead of a split, which would otherwise block writes for that long.")
 	m.splits = newCounter("applied_splits", "Splits applied by a local replica.")
 	m.merges = newCounter("applied_merges", "Merges applied by a local replica.")
 	m.waitingReads = newCounter("waiting_reads", "Reads on a follower that waited for an entry to be applied.")

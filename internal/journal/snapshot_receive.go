@@ -23,8 +23,12 @@ const (
 
 // incomingSnapshot is a snapshot that is being received or installed.
 type incomingSnapshot struct {
-	state       *ShardState
+	id    uint64
+	state *ShardState
+	// The fileCount received files consist of the tables at paths, and of emptySpans, which have no rows.
+	fileCount   int
 	paths       []string
+	emptySpans  []span
 	lastRequest time.Time
 	// installed is closed when the group's worker is done with the snapshot.
 	installed chan struct{}
@@ -69,9 +73,6 @@ func (r *snapshotReceiver) handleRequest(ctx context.Context, _ rpc.Peer, reques
 		}
 		return response, err
 	}
-	if request.IsCommit {
-		r.flushBeforeIngestion(ctx)
-	}
 	if err := checkTombstone(store.db, request.State.Shard); err != nil || len(request.File) == 0 && !request.IsCommit {
 		return response, err
 	}
@@ -89,19 +90,6 @@ func (r *snapshotReceiver) handleRequest(ctx context.Context, _ rpc.Peer, reques
 		return response, err
 	case <-store.ctx.Done():
 		return nil, store.Err()
-	}
-}
-
-// flushBeforeIngestion empties the memtables while the store's shards still apply entries. An ingestion flushes them
-// too, but blocks every write meanwhile (journal/decisions/new-bucket.md).
-func (r *snapshotReceiver) flushBeforeIngestion(ctx context.Context) {
-	var flushed <-chan struct{}
-	if r.store.update(func() { flushed = r.store.startEarlyFlush() }); flushed != nil {
-		select {
-		case <-flushed:
-		case <-ctx.Done():
-		case <-r.store.ctx.Done():
-		}
 	}
 }
 
@@ -155,23 +143,62 @@ func (r *snapshotReceiver) storeFile(ctx context.Context, request *SnapshotReque
 	defer r.lock.Release(1)
 	snapshot := r.snapshots[request.SnapshotId]
 	if snapshot == nil && request.FileIndex == 0 && len(r.snapshots) < maxIncomingSnapshots {
-		snapshot = &incomingSnapshot{state: request.State.CloneVT(), installed: make(chan struct{})}
+		snapshot = &incomingSnapshot{id: request.SnapshotId, state: request.State.CloneVT(), installed: make(chan struct{})}
 		r.snapshots[request.SnapshotId] = snapshot
 	}
-	if snapshot == nil || int(request.FileIndex) > len(snapshot.paths) {
+	if snapshot == nil || int(request.FileIndex) > snapshot.fileCount {
 		return nil, fmt.Errorf("%w: file %d of snapshot %x is not expected", ErrBusy, request.FileIndex, request.SnapshotId)
 	}
 	snapshot.lastRequest = time.Now()
 	if request.IsCommit {
 		delete(r.snapshots, request.SnapshotId)
-	} else if int(request.FileIndex) == len(snapshot.paths) {
-		filePath := path.Join(r.directory, fmt.Sprintf("%016x-%d.sst", request.SnapshotId, request.FileIndex))
-		if err := r.store.config.Disk.WriteFileAtomic(filePath, request.File); err != nil {
+	} else if int(request.FileIndex) == snapshot.fileCount {
+		tables, err := r.store.db.splitSnapshotFile(request.File)
+		if err == nil {
+			err = r.storeTables(snapshot, tables)
+		}
+		if err != nil {
+			r.removeFiles(snapshot)
+			delete(r.snapshots, request.SnapshotId)
 			return nil, err
+		}
+		snapshot.fileCount++
+	}
+	return snapshot, nil
+}
+
+func (r *snapshotReceiver) storeTables(snapshot *incomingSnapshot, tables []spanTable) error {
+	for _, table := range tables {
+		if table.data == nil {
+			snapshot.emptySpans = append(snapshot.emptySpans, table.bounds)
+			continue
+		}
+		filePath := path.Join(r.directory, fmt.Sprintf("%016x-%d.sst", snapshot.id, len(snapshot.paths)))
+		if err := r.store.config.Disk.WriteFileAtomic(filePath, table.data); err != nil {
+			return err
 		}
 		snapshot.paths = append(snapshot.paths, filePath)
 	}
-	return snapshot, nil
+	return nil
+}
+
+// ingestSnapshot atomically replaces the rows of a shard that nothing else writes. hasReplica is false if the store had none.
+func (r *snapshotReceiver) ingestSnapshot(snapshot *incomingSnapshot, hasReplica bool) error {
+	db := r.store.db
+	// Unlike the flush of an ingestion, this one blocks no other shard. A range without a replica has no unflushed writes.
+	if hasReplica {
+		if err := db.Flush(); err != nil {
+			return err
+		}
+	}
+	tables, err := db.listDeletionTables(snapshot.emptySpans)
+	if err == nil {
+		err = r.storeTables(snapshot, tables)
+	}
+	if err != nil {
+		return err
+	}
+	return db.Ingest(context.Background(), snapshot.paths)
 }
 
 func (r *snapshotReceiver) removeFiles(snapshot *incomingSnapshot) {
@@ -218,7 +245,7 @@ func (w *worker) installSnapshot(snapshot *incomingSnapshot) error {
 	if err != nil {
 		return err
 	}
-	if err := store.db.Ingest(context.Background(), snapshot.paths); err != nil {
+	if err := store.snapshots.ingestSnapshot(snapshot, previous.AppliedIndex != 0); err != nil {
 		return err
 	}
 	if end := snapshot.state.Shard.EndKey; len(end) > 0 && previous.Shard.Contains(end) {
@@ -229,7 +256,7 @@ func (w *worker) installSnapshot(snapshot *incomingSnapshot) error {
 		}
 	}
 	store.metrics.snapshots.Inc()
-	g.logger.Info("installed a snapshot", "index", snapshot.state.AppliedIndex, "file_count", len(snapshot.paths))
+	g.logger.Info("installed a snapshot", "index", snapshot.state.AppliedIndex, "file_count", snapshot.fileCount)
 	store.update(func() {
 		g.state, g.incoming, g.election.lastMessageTime = snapshot.state, nil, store.now
 		if previous.AppliedIndex == 0 {

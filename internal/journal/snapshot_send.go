@@ -147,8 +147,7 @@ func (s *snapshotSender) sendAll(iterator *pebble.Iterator) error {
 }
 
 func (s *snapshotSender) startFile() {
-	s.file = &objstorage.MemObj{}
-	s.writer = sstable.NewWriter(s.file, s.store.db.options.MakeWriterOptions(0, s.store.db.TableFormat()))
+	s.writer, s.file = s.store.db.newTableWriter()
 }
 
 func (s *snapshotSender) deleteRange(bounds span) error {

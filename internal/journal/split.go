@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// A store flushes ahead of a split or a snapshot if it has received minEarlyFlushBytes of entries since it last did.
+	// A store flushes ahead of a split if it has received minEarlyFlushBytes of entries since it last did.
 	minEarlyFlushBytes = 1 << 20
 	earlyFlushTimeout  = time.Second
 )

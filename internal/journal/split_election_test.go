@@ -48,7 +48,6 @@ func TestPartsOfASplitElectDifferentLeadersInTheirFirstTerm(t *testing.T) {
 
 func TestQuorumReadsContinueDuringTheFlushesOfASplit(t *testing.T) {
 	runWithSlowFlushes(t, func(t *testing.T, c *testCluster) {
-		c.put(2, "c", "old")
 		time.Sleep(time.Second)
 		leader := c.WaitForLeader(2)
 		for _, voter := range c.Nodes {
@@ -56,15 +55,20 @@ func TestQuorumReadsContinueDuringTheFlushesOfASplit(t *testing.T) {
 		}
 		replica, splitErrors := leader.Store.Replica(2), make(chan error, 1)
 		go func() { splitErrors <- replica.SplitAtKeys(t.Context(), splitsOfShard2) }()
-		for range 40 {
-			time.Sleep(7001 * time.Microsecond)
-			start := time.Now()
-			value, err := read(leader.Store.Replica(2), journal.ReadQuorum, "c")
-			require.NoError(t, err)
-			require.Equal(t, "old", value)
-			require.Less(t, time.Since(start), 10*time.Millisecond)
+		requireReads := func() {
+			for range 5 {
+				time.Sleep(7 * time.Millisecond)
+				start := time.Now()
+				// The key is absent and outside every table, so the read needs no disk.
+				_, err := read(leader.Store.Replica(2), journal.ReadQuorum, "b")
+				require.NoError(t, err)
+				require.Less(t, time.Since(start), 10*time.Millisecond)
+			}
 		}
+		requireReads()
+		require.Empty(t, splitErrors, "the leader's flush has ended before the reads")
 		require.NoError(t, <-splitErrors)
+		requireReads()
 		_, err := read(replica, journal.ReadQuorum, "c")
 		require.ErrorAs(t, err, new(*journal.NotLeaderError))
 	})

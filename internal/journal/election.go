@@ -72,10 +72,13 @@ func (e *election) reduceMargin(margin time.Duration) {
 	e.leaderDeadline, e.campaignDeadline, e.margin = e.leaderDeadline.Add(-excess), e.campaignDeadline.Add(-excess), e.margin-excess
 }
 
-// getRank orders the voters differently for each shard, which spreads the leaders.
+// computeRank orders the voters differently for each shard, which spreads the leaders.
+func computeRank(shard topology.ShardID, voters []topology.StoreID, voter topology.StoreID) uint64 {
+	return (uint64(max(0, slices.Index(voters, voter))) + shard*4) % uint64(len(voters))
+}
+
 func (g *group) getRank(voter topology.StoreID) uint64 {
-	voters := g.state.Shard.Voters
-	return (uint64(max(0, slices.Index(voters, voter))) + g.id*4) % uint64(len(voters))
+	return computeRank(g.id, g.state.Shard.Voters, voter)
 }
 
 func (g *group) getRankDelay() time.Duration {

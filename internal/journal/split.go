@@ -79,10 +79,9 @@ func (g *group) checkSplits(splits []*SplitCommand) error {
 
 // encodeSplits returns the data of one entry for each split.
 func (g *group) encodeSplits(splits []*SplitCommand) (entries [][]byte, err error) {
-	candidates := g.listFirstCandidates()
+	candidates := g.selectFirstCandidates(splits)
 	for index, split := range splits {
-		candidate := candidates[(g.state.Shard.Generation+uint64(index))%uint64(len(candidates))].Store
-		command, err := (&SplitCommand{Key: split.Key, ShardId: split.ShardId, FirstCandidate: candidate}).MarshalVT()
+		command, err := (&SplitCommand{Key: split.Key, ShardId: split.ShardId, FirstCandidate: candidates[index]}).MarshalVT()
 		if err != nil {
 			return nil, err
 		}

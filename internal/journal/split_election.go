@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -25,14 +26,27 @@ type earlyVoteRequest struct {
 	arrivalTime clock.Instant
 }
 
-// listFirstCandidates returns the successors, without those whose appends are deferred unless no other is left.
-func (g *group) listFirstCandidates() []FollowerStatus {
-	successors := g.listSuccessors(0)
-	isDeferring := func(f FollowerStatus) bool { return g.leadership.getFollower(f.Store).isDeferring }
-	if immediate := slices.DeleteFunc(slices.Clone(successors), isDeferring); len(immediate) > 0 {
-		return immediate
+// selectFirstCandidates returns a store for each split: the one of lowest rank in the new shard, among the leader and the
+// successors that get its appends at once. No store is selected again before all have been.
+func (g *group) selectFirstCandidates(splits []*SplitCommand) (selected []topology.StoreID) {
+	eligible := []topology.StoreID{g.store.ID()}
+	for _, successor := range g.listSuccessors(0) {
+		if !g.leadership.getFollower(successor.Store).isDeferring {
+			eligible = append(eligible, successor.Store)
+		}
 	}
-	return successors
+	var remaining []topology.StoreID
+	for _, split := range splits {
+		if len(remaining) == 0 {
+			remaining = slices.Clone(eligible)
+		}
+		voters := g.state.Shard.Voters
+		slices.SortFunc(remaining, func(first, second topology.StoreID) int {
+			return cmp.Compare(computeRank(split.ShardId, voters, first), computeRank(split.ShardId, voters, second))
+		})
+		selected, remaining = append(selected, remaining[0]), remaining[1:]
+	}
+	return selected
 }
 
 // startFirstElection follows the opening of a recovered replica in initialTerm.

@@ -41,6 +41,10 @@ type database struct {
 	drained   chan struct{}
 	compactor tombstoneCompactor
 	pinned    pinnedStates
+	// flushSlot is full during a Flush, and guards finishedFlush. Flushes are numbered by startedFlush.
+	flushSlot     chan struct{}
+	startedFlush  atomic.Uint64
+	finishedFlush uint64
 }
 
 func openDatabase(config *Config, onFailure func(error)) (*database, error) {
@@ -98,7 +102,7 @@ func openDatabase(config *Config, onFailure func(error)) (*database, error) {
 		}
 		return nil, errors.Join(err, options.Lock.Close())
 	}
-	opened := &database{DB: db, options: options, fs: guard, drained: make(chan struct{}, 1)}
+	opened := &database{DB: db, options: options, fs: guard, drained: make(chan struct{}, 1), flushSlot: make(chan struct{}, 1)}
 	opened.compactor.db = opened
 	opened.compactor.ctx, opened.compactor.cancel = context.WithCancel(context.Background())
 	if err := opened.checkIdentity(config.StoreID); err != nil {
@@ -188,6 +192,23 @@ func (d *database) writeDurably(fill func(*pebble.Batch) error) error {
 		return err
 	}
 	return d.Flush()
+}
+
+// Flush makes the earlier writes durable. Concurrent callers share the next flush: each of Pebble's queues a whole memtable,
+// and the fourth stops all writes (journal/decisions/pauses-of-shard-changes.md).
+func (d *database) Flush() error {
+	required := d.startedFlush.Load() + 1
+	d.flushSlot <- struct{}{}
+	defer func() { <-d.flushSlot }()
+	if d.finishedFlush >= required {
+		return nil
+	}
+	number := d.startedFlush.Add(1)
+	if err := d.DB.Flush(); err != nil {
+		return err
+	}
+	d.finishedFlush = number
+	return nil
 }
 
 // readDurableStates returns the shard states that would survive a crash.

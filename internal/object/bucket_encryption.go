@@ -73,10 +73,13 @@ func (s *Service) prepareWrite(ctx context.Context, target *destination) (bucket
 	if err == nil && trustsCache {
 		return bucket, key, nil
 	}
-	if _, err = s.metadata.ReadObject(ctx, target.bucket, target.key); err != nil && !errors.Is(err, metadata.ErrNoSuchKey) {
-		return nil, key, err
-	}
-	if bucket, err = s.metadata.ResolveBucket(ctx, target.bucket); err != nil {
+	bucket, err = s.confirmer.confirmBucket(ctx, target.bucket, func() (*metadata.Bucket, error) {
+		if _, err := s.metadata.ReadObject(ctx, target.bucket, target.key); err != nil && !errors.Is(err, metadata.ErrNoSuchKey) {
+			return nil, err
+		}
+		return s.metadata.ResolveBucket(ctx, target.bucket)
+	})
+	if err != nil {
 		return nil, key, err
 	}
 	key, err = s.selectWriteKey(bucket, target)

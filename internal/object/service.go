@@ -50,6 +50,7 @@ type Service struct {
 	masterKeys       *encryption.Keyring
 	announcer        EncryptionAnnouncer
 	confirmedBuckets *otter.Cache[policyKey, uint64]
+	confirmer        bucketConfirmer
 
 	// encodedLayoutBytes is the sum of pinnedLayout.encodedBytes.
 	encodedLayoutBytes atomic.Int64

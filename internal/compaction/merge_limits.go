@@ -11,7 +11,7 @@ import (
 const (
 	// A leader is busy while the extents that clients have closed within recentPeriod exceed maxRecentBytes.
 	recentPeriod   = 5 * time.Minute
-	maxRecentBytes = 512 << 20
+	maxRecentBytes = 256 << 20
 	// busyLengthDivisor then divides the length below which extents are merged.
 	busyLengthDivisor = 8
 

@@ -31,3 +31,14 @@ Repair now sends the fragments' disks to every node before it deletes the replic
 they are in the gateway's zone, and in the page cache. It costs each node one message for each extent: 4.6 a second here, and about 260 for 1,000 nodes that write 67 MB/s each.
 
 What remains is inherent. A range has one fragment, so a read cannot avoid a slow node except by a decode from twelve others, and its first read misses the page cache.
+
+## On 24 processes
+
+`mixed` with objects of 48 KiB at 1,200 requests/s (6 MB/s written), 8 ms of delay on every link, `--encode-after 10s`, and a preload of 730 MB with 7% of padding. The 24 nodes shared four contended cores, so only the counts mean anything. One run each:
+
+| A leader is busy from | Rewritten after 123 s | Encoded then | Backlog under 100 MB |
+|---|---|---|---|
+| 512 MiB in 5 minutes, which the preload missed | 923 MB | 777 MB | Not within 154 s |
+| 256 MiB (chosen) | 167 MB | 1,003 MB | After 107 s |
+
+No request or encoding failed. While all nodes worked they encoded 30 MB/s, five times the writes and about what the floor of their throttles allows. No read asked for a row hint. A lower threshold would cost small, quiet clusters their 1.79.

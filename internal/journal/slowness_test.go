@@ -102,6 +102,20 @@ func TestLeaderStaysIfTheFollowersAreQueueingToo(t *testing.T) {
 	})
 }
 
+// Round trips take 20 to 60 ms, and what the leader sends waits up to 25 ms more.
+func TestBusyLeaderStaysOnANoisyNetwork(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		require.Zero(t, c.writeFor(2*time.Second))
+		c.Network.SetDefaultConditions(rpc.Conditions{Delay: 10 * time.Millisecond, Jitter: 20 * time.Millisecond})
+		require.Zero(t, c.writeFor(2*time.Second))
+		leader := c.WaitForLeader(1)
+		for _, other := range c.listOthers(leader) {
+			c.Network.SetConditions(leader.Name, other.Name, rpc.Conditions{Delay: 10 * time.Millisecond, Jitter: 45 * time.Millisecond})
+		}
+		require.Zero(t, c.writeFor(10*time.Second))
+	})
+}
+
 func TestSlownessThatFollowsTheLeadershipCausesOneHandover(t *testing.T) {
 	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
 		electionCount := 0

@@ -33,3 +33,9 @@ No measured step had an error. With either fix, every sample of the status was h
   That last counter includes background queries, which must be about two thirds of the total, since the clients cause about 14,000. So the figure shows mostly where those went, and no counter has the clients' share alone.
   In the first fix they still counted as load and split the shards, which spread them.
 - Under the release, leadership rotates within the minute, which lowers a node's mean.
+
+## After the changes for a moving load
+
+One run of [those changes](../decisions/moving-load.md) had only four busy cores, with `--split-load 600 --rate 2500 --objects 15000`. The cluster served 1,600 of the 2,500 requests a second, so this
+is an overload of two minutes, and **not a repetition of the check above**. Its last minute had 3 leader moves, no voter move, no split and no handover, and all 23 samples of the status were healthy.
+Nothing moved after the load. The step had 7 errors, whose codes the script does not print.

@@ -11,8 +11,8 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// suspension stops a leader's service before it gives up keys. Reads stop when it begins. Proposals
-// stop once the leases are revoked, and stay queued.
+// suspension stops a leader's service before it gives up keys. Reads stop when it begins, except as allowsQuorumReads says.
+// Proposals stop once the leases are revoked, and stay queued.
 type suspension struct {
 	areLeasesRevoked bool
 	// allowsQuorumReads exempts the reads in ReadQuorum mode, which grant no lease.

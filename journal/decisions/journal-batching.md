@@ -1,6 +1,6 @@
 # What a commit costs, and how entries are batched
 
-The rule for the delay between entries has [changed since](small-writes.md#messages-at-a-low-rate).
+The rule for the delay between entries has [changed since](small-writes.md#messages-at-a-low-rate), and [again](journal-messages.md).
 
 ## Problem
 

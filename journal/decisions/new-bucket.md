@@ -36,7 +36,7 @@ So all shards of the target applied nothing during a flush of up to 32 MiB, incl
 | Ingestion | 133, 1,230 and 1,517 ms |
 | A flush, which blocks nobody, and then the ingestion | 1, 3 and 9 ms |
 
-The receiver now flushes first, as the voters of a split already did.
+The receiver now flushes first, as the voters of a split already did. [It has since stopped needing the flush](pauses-of-shard-changes.md#stalls-of-a-whole-store).
 
 ## How many shards a load gets
 

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"context"
 	"testing"
 	"unsafe"
 
@@ -21,5 +22,19 @@ func TestLargePayloadEndsAtPageBoundary(t *testing.T) {
 			require.Equal(t, isPooling, header.buffer != nil)
 			require.Zero(t, (uintptr(unsafe.Pointer(&actual[0]))+uintptr(size))%pageBytes)
 		}
+	}
+}
+
+func TestSmallRequestOfAnInlineHandlerTakesNoPooledBuffer(t *testing.T) {
+	transport := startTCPTransport(t)
+	inline, blocking := NewMethod[blob, Empty](4, ClassData), NewMethod[blob, Empty](5, ClassData)
+	inline.HandleInline(transport, func(Peer, *blob, func(*Empty, error)) {})
+	blocking.Handle(transport, func(context.Context, Peer, *blob) (*Empty, error) { return &Empty{}, nil })
+	var receiver channel
+	receiver.initialize(transport, &server{}, ClassData)
+	for id, isPooled := range map[MethodID]bool{inline.id: false, blocking.id: true} {
+		header := frameHeader{kind: kindRequest, method: id}
+		receiver.reader.allocatePayload(&header, 12<<10)
+		require.Equal(t, isPooled, header.buffer != nil, "method %d", id)
 	}
 }

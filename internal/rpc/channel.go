@@ -44,8 +44,14 @@ func (c *channel) initialize(transport *Transport, role endpoint, class Class) {
 	c.transport, c.endpoint, c.class, c.settings = transport, role, class, &settingsByClass[class]
 	_, c.isServer = role.(*server)
 	// A response of ClassData is usually cached, and would keep a pooled buffer of up to twice its size.
-	c.reader.isPoolingPages = class == ClassData && c.isServer
-	c.reader.isPooling = class == ClassBulk || c.reader.isPoolingPages
+	c.reader.isPooling = class == ClassBulk || class == ClassData && c.isServer
+	if class == ClassData && c.isServer {
+		// An inline handler never releases its buffer, which is several times the size of a small request.
+		c.reader.isPoolingPages = func(id MethodID) bool {
+			method := (*transport.handlers.Load())[id]
+			return method != nil && method.serveInline == nil
+		}
+	}
 	c.reader.needsCiphertext = func(id MethodID) bool {
 		method := (*transport.handlers.Load())[id]
 		return c.isServer && method != nil && method.needsCiphertext

@@ -103,8 +103,8 @@ type frameReader struct {
 	source io.Reader
 	// isPooling makes large payloads use pooled buffers. A buffer that nobody releases is garbage.
 	isPooling bool
-	// isPoolingPages extends that to every payload above one page.
-	isPoolingPages bool
+	// isPoolingPages, if not nil, extends that to a method's payloads above one page.
+	isPoolingPages func(MethodID) bool
 	// socket is nil unless the connection accepts flagSealed.
 	socket          *socket
 	needsCiphertext func(MethodID) bool
@@ -163,7 +163,7 @@ func (r *frameReader) fillBuffer(destination []byte) error {
 // pages, that field suits direct I/O without a copy. The allocator aligns large objects to pages.
 // The capacity has room for the last tag of sealed data.
 func (r *frameReader) allocatePayload(header *frameHeader, size int) []byte {
-	if size <= pageBytes || size <= chunkBytes && !r.isPoolingPages {
+	if size <= pageBytes || size <= chunkBytes && (r.isPoolingPages == nil || !r.isPoolingPages(header.method)) {
 		return make([]byte, size)
 	}
 	end := (size + pageBytes - 1) / pageBytes * pageBytes

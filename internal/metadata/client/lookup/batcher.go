@@ -204,7 +204,8 @@ func (r *Reader) observeProof(proof *metadata.LeaseProof) {
 }
 
 // applyResult sets the result of validation, and updates the caches.
-func (r *Reader) applyResult(validation *recordValidation, result *metadata.LookupResult, stamp coherence.Stamp, now clock.Instant) {
+func (r *Reader) applyResult(validation *recordValidation, response *metadata.LookupResponse, index int, stamp coherence.Stamp, now clock.Instant) {
+	result := response.Results[index]
 	switch {
 	case result.Status != metadata.Status_STATUS_OK:
 		validation.Err = result.Status.ToError()
@@ -217,7 +218,7 @@ func (r *Reader) applyResult(validation *recordValidation, result *metadata.Look
 		validation.Result, validation.Err = r.records.Store(validation, result.Record, stamp, now)
 	}
 	if validation.Err == nil && len(result.Block) > 0 {
-		r.cacheBlock(validation.Result.Record, result)
+		r.cacheBlock(validation.Result.Record, result.BlockIndex, detachBlock(response, result.Block))
 	}
 }
 
@@ -230,7 +231,7 @@ func (b *lookupBatcher) applyResponse(batch *recordBatch, request *metadata.Look
 	var granted []*coherence.Lease
 	for index, result := range response.Results {
 		validation := &batch.Validations[index]
-		if b.applyResult(validation, result, stamp, now); validation.Err == nil && result.IsLeased {
+		if b.applyResult(validation, response, index, stamp, now); validation.Err == nil && result.IsLeased {
 			granted = append(granted, &validation.Result.Lease)
 		}
 	}

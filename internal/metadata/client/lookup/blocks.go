@@ -21,10 +21,20 @@ func (r *Reader) hasBlock(item *metadata.LookupItem, object *metadata.Object) bo
 	return block != nil
 }
 
+// detachBlock copies a block of response, which it would keep in memory, unless the block is nearly all of it.
+func detachBlock(response *metadata.LookupResponse, block []byte) []byte {
+	const maxResultCount, maxOverheadDivisor = 4, 8
+	// The first condition keeps the cost of a large batch linear.
+	if len(response.Results) <= maxResultCount && response.SizeVT()-len(block) <= len(block)/maxOverheadDivisor {
+		return block
+	}
+	return bytes.Clone(block)
+}
+
 // cacheBlock takes a block that the sender has verified (I11).
-func (r *Reader) cacheBlock(object *metadata.Object, result *metadata.LookupResult) {
+func (r *Reader) cacheBlock(object *metadata.Object, blockIndex int64, block []byte) {
 	if len(object.Parts) == 1 {
-		r.blocks.Put(extent.WriteID(object.Parts[0].WriteId), result.BlockIndex, bytes.Clone(result.Block))
+		r.blocks.Put(extent.WriteID(object.Parts[0].WriteId), blockIndex, block)
 		r.bodyCount.Inc()
 	}
 }

@@ -131,7 +131,7 @@ func (r *Reader) sendToRelay(k *relayedKey, batch *relayBatch, relay, leader top
 		var answer relayAnswer
 		if isAnswered {
 			r.observeProof(response.Proof)
-			r.applyResult(validation, response.Results[0], coherence.Stamp{}, r.prover.Now())
+			r.applyResult(validation, response, 0, coherence.Stamp{}, r.prover.Now())
 			if answer.err = validation.Err; answer.err == nil {
 				answer.record = validation.Result.Record
 			}

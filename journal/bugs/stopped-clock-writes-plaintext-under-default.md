@@ -27,4 +27,15 @@ Without a clock, the proof needs a message that is sent after the PUT has arrive
 The median of pure ingest falls by 28%, and fell by 22% in an earlier series. The other two differ by less than their spread. Between zones, such a PUT also takes as much longer as a HEAD does, which was not measured.
 `tyto dev` always has a master key, so its benchmarks include this cost.
 
-**Test.** `TestNodeWithAStoppedClockWritesNoPlaintextUnderAMissedDefault`.
+**Sharing the read.** The shard cannot decide this at the commit, because the plaintext is on the disks by then. But any shard of the bucket can confirm it, for every PUT that arrived before the read began.
+So while one read is in flight, further PUTs gather for up to 2 ms and share the next. A lone PUT never waits. If the shared read fails or takes 50 ms, each PUT reads its own shard, so that one unavailable shard fails no PUT to another.
+
+`ingest` on nine nodes, 24 cores, tmpfs, steps of 3 s, alternately. The host disturbed the first run of the release.
+
+| | PUTs/s | server CPU, µs for each |
+|---|---|---|
+| Release 0.4 | 56,655; 87,952; 91,481; 88,014 | 392; 244; 231; 244 |
+| One read for each PUT | 63,790; 67,960; 68,023; 65,059 | 328; 305; 310; 317 |
+| **Shared reads** | 74,818; 78,311; 86,365; 80,356 | 282; 266; 245; 262 |
+
+**Tests.** `TestNodeWithAStoppedClockWritesNoPlaintextUnderAMissedDefault`, `TestWritesShareOnlyConfirmationsOfTheirBucketThatBeginAfterThem`.

@@ -6,7 +6,18 @@ On 120 machines at 120,000 requests/s (`7fdc1704`, one run), a typical PUT took 
 A tenth of the machines had lost over 1.4 of their 4 cores. A third of all extents then has a write replica on one of them, and a tenth of the PUTs has one as its gateway.
 The fifth copy is on the gateway's own disk and typically takes under 3 ms, so its 58 ms show that the gateway itself was starved.
 
-The writer's own verdicts cannot fix this. A gateway learns of one slow disk at a time, from several late appends, and forgets it after 20 s. With 160 candidate disks and a new extent every 30 s, it pays for each lesson and hardly uses one.
+The writer's own verdicts are not enough. A gateway learns of one slow disk at a time, from several late appends, and forgets it after 20 s. It has 160 candidate disks, and takes a new extent every 30 s.
+Nor do they help a gateway that is slow itself.
+
+The same run gave these counts for each PUT. **Two wrong guesses:** that hedges and verdicts multiply when round trips are long and noisy, and that appends are a large part of a PUT's calls at the peak.
+
+| requests/s | frames in a batch | appends to other nodes | commit calls | journal envelopes | hedged batches | failovers | forwarded; refused |
+|---|---|---|---|---|---|---|---|
+| 120,000 | 2.5 | 1.7 | 1.0 | 4.1 | 3.4% | 0.01% | 41%; 1.4% |
+| 445,000 | 22 | 0.19 | 0.93 | 3.4 | 1.1% | 0.5% | 0.3%; 0.1% |
+
+A PUT has three round trips in series (append, commit, journal), the fifth copy on its own node, and the waits for the previous batch and the previous entry. A forwarded PUT has the same three.
+Batches already grow with the round trip, because an append stream has one in flight.
 
 ## Design
 
@@ -22,3 +33,25 @@ Each node now reports its stolen share of CPU time, and the writer uses it in tw
 | While leaders refuse, the gateway forwards one body in eight | [Refused bodies once fed an overload](forwarded-bodies.md#what-failed). The limit on the latency of the gateway's PUTs cannot serve here, since a starved gateway exceeds it by itself |
 
 `CommitResponse.accepts_bodies` needs no feature gate: a leader of 0.4 never sets it, and a gateway of 0.4 ignores it.
+
+## In the model
+
+    go test ./internal/extent/writer -run 'LatencyModel/stolen/83' -v -model-duration 180s -model-zone-size 10 -model-seed 1
+
+Every tenth of 30 nodes has four times the others' log-normal delays. On the *stolen* network the others' round trip is about 5 ms, and on the *paced* one about 40 ms. *Loaded* has no slow node and a longer tail.
+Cells are the append's p50 and p99 in ms, over two or three seeds, and the batches for each write. The model has no CPU cost and no slow gateway, so it says nothing about forwarding.
+
+| | stolen, 83/s | loaded, 83/s | paced, 330/s | Verdict |
+|---|---|---|---|---|
+| Shares unknown (`-model-reports-stolen-cpu=false`) | 19, 39 to 41; 0.55 | | 84, 155 to 168; 0.05 | |
+| **Shares known** | 19, 38; 0.55 | 23, 60; 0.50 | 83, 138 to 140; 0.06 | Kept |
+| Also a second append stream | 19, 37; 0.58 | 21, 56; 0.57 | 71, 119; 0.11 | Twice the extents, and twice the appends where packets are the limit |
+| Also hedges at the 90th percentile | 19, 37; 0.57 | 23, 55; 0.52 | 83, 136; 0.06 | 9% duplicate bytes instead of 4% |
+| Also a linger of 5 ms | 16, 36; 0.66 | 21, 60; 0.58 | 84, 139; 0.06 | A fifth more appends |
+
+At the rate that has a latency limit, none of the last three gains more than 6 ms of a limit of 94.
+
+## Not built
+
+**The fifth copy in parallel with the other four, or with the commit.** It takes under 3 ms of a typical PUT. The first [costs the seal its evidence](fifth-copy.md#options). With the second, a record
+with four copies would replace an acknowledged version with five, so a crash of the gateway, a zone and two disks could leave the key with neither.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/flow"
@@ -63,7 +64,8 @@ type windowRead struct {
 }
 
 // get returns the given range, or nil if the replica does not have it. Offsets must not decrease.
-func (s *ScanSource) get(ctx context.Context, offset uint64, length int, limit uint64) []byte {
+// No read ends beyond limit, and none that is not needed yet starts beyond aheadLimit.
+func (s *ScanSource) get(ctx context.Context, offset uint64, length int, limit, aheadLimit uint64) []byte {
 	for s.windowOffset+uint64(len(s.window)) < offset+uint64(length) {
 		if s.isExhausted || s.err != nil {
 			return nil
@@ -76,7 +78,7 @@ func (s *ScanSource) get(ctx context.Context, offset uint64, length int, limit u
 			next, s.runLength = AlignDown(offset), 0
 		}
 		// A source that only supplies a damaged unit here and there does not read ahead.
-		s.startReads(ctx, next, limit, 1+min(s.runLength/2, s.maxAhead))
+		s.startReads(ctx, next, limit, aheadLimit, 1+min(s.runLength/2, s.maxAhead))
 		first := s.ahead[0]
 		<-first.done
 		s.ahead, s.runLength = s.ahead[1:], s.runLength+1
@@ -91,13 +93,13 @@ func (s *ScanSource) get(ctx context.Context, offset uint64, length int, limit u
 	return s.window[offset-s.windowOffset:][:length]
 }
 
-func (s *ScanSource) startReads(ctx context.Context, offset, limit uint64, count int) {
+func (s *ScanSource) startReads(ctx context.Context, offset, limit, aheadLimit uint64, count int) {
 	for len(s.ahead) < count {
 		if len(s.ahead) > 0 {
 			last := s.ahead[len(s.ahead)-1]
 			offset = last.offset + uint64(last.size)
 		}
-		if offset >= limit {
+		if offset >= limit || len(s.ahead) > 0 && offset >= aheadLimit {
 			return
 		}
 		started := &windowRead{offset: offset, size: int(min(uint64(s.GetWindowSize()), limit-offset)), done: make(chan struct{})}
@@ -122,6 +124,25 @@ type Scanner struct {
 	// scanner that skips does not return trustworthy frames.
 	SkipBelow uint64
 	SkipError error
+	// After ReadAheadDeadline, if it is set, sources read ahead only within a frame. So a caller can stop without wasting reads.
+	ReadAheadDeadline time.Time
+
+	frameEnd uint64 // Of the last data frame whose header was verified.
+}
+
+func (s *Scanner) readSource(ctx context.Context, source *ScanSource, length int) []byte {
+	aheadLimit := s.Limit
+	if !s.ReadAheadDeadline.IsZero() && time.Now().After(s.ReadAheadDeadline) {
+		aheadLimit = s.frameEnd
+	}
+	return source.get(ctx, s.Offset, length, s.Limit, aheadLimit)
+}
+
+// HasReadsAhead reports whether a read has started for a window that begins after Offset.
+func (s *Scanner) HasReadsAhead() bool {
+	return slices.ContainsFunc(s.Sources, func(source *ScanSource) bool {
+		return len(source.ahead) > 0 && source.ahead[len(source.ahead)-1].offset > s.Offset
+	})
 }
 
 // Close waits for the reads ahead. The caller first cancels their context.
@@ -147,6 +168,7 @@ func (s *Scanner) ScanFrame(ctx context.Context, keepPayload bool) (*Frame, erro
 		_, err = s.scanUnit(ctx, header.length, func(unit []byte) bool { return bytes.Count(unit, []byte{0}) == len(unit) })
 		return nil, err
 	}
+	s.frameEnd = frameOffset + uint64(GetFrameSize(header.length, header.keySize))
 	frame := &Frame{Offset: frameOffset, Start: header.start, Length: uint32(header.length)}
 	if keepPayload {
 		frame.payload = make([]byte, 0, header.length)
@@ -185,7 +207,7 @@ func (s *Scanner) scanHeader(ctx context.Context) (header frameHeader, err error
 // isAtHeader reports whether any source verifies a header at the current offset.
 func (s *Scanner) isAtHeader(ctx context.Context) bool {
 	return s.Offset+headerSize <= s.Limit && slices.ContainsFunc(s.Sources, func(source *ScanSource) bool {
-		_, err := parseHeader(source.get(ctx, s.Offset, headerSize, s.Limit), s.ID, s.Offset)
+		_, err := parseHeader(s.readSource(ctx, source, headerSize), s.ID, s.Offset)
 		return !errors.Is(err, ErrCorrupt)
 	})
 }
@@ -249,7 +271,7 @@ func (s *Scanner) scanVerifiedUnit(ctx context.Context, size int, verify func(un
 		if s.Offset+uint64(size) > s.Limit {
 			break
 		}
-		unit := source.get(ctx, s.Offset, size, s.Limit)
+		unit := s.readSource(ctx, source, size)
 		if unit != nil && verify(unit) {
 			s.Offset += uint64(size)
 			if s.OnUnit != nil {

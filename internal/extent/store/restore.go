@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// restoreStepDuration is the time after which a request reports its progress, at the next batch.
+	// restoreStepDuration is the time after which a request reports its progress, at the next batch that no read has passed.
 	restoreStepDuration = 2 * time.Second
 	restoreWriteBytes   = 1 << 20
 	localWindowSize     = 512 << 10
@@ -89,7 +89,9 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *exten
 	isBatchSkipped := false // A unit has been skipped since the last verified padding.
 	// batchFrames are the data frames since the last padding, and intactFrames those up to intactLength.
 	var batchFrames, intactFrames []*extent.Frame
-	for deadline := time.Now().Add(restoreStepDuration); scanError == nil && intactLength < request.Length; {
+	deadline := time.Now().Add(restoreStepDuration)
+	frames.ReadAheadDeadline = deadline
+	for scanError == nil && intactLength < request.Length {
 		var frame *extent.Frame
 		frames.SkipError = nil
 		if frame, scanError = frames.ScanFrame(scanContext, false); frame != nil {
@@ -105,7 +107,7 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *exten
 			if frame == nil && frames.SkipError == nil {
 				batchFrames, isBatchSkipped = nil, false
 			}
-			if intactLength = frames.Offset; time.Now().After(deadline) {
+			if intactLength = frames.Offset; time.Now().After(deadline) && !frames.HasReadsAhead() {
 				break
 			}
 		}

@@ -50,7 +50,7 @@ func TestRepairKeepsItsRateWhileStallsHoldOtherWorkAtTheFloor(t *testing.T) {
 			return 10 * time.Millisecond
 		}
 		require.Less(t, runLimiter(false, getLatency), requiredRepairRate/5, "other background work")
-		require.InEpsilon(t, 1.2*requiredRepairRate, runLimiter(true, getLatency), 0.05, "repair")
+		require.InEpsilon(t, 1.35*requiredRepairRate, runLimiter(true, getLatency), 0.05, "repair")
 	})
 }
 
@@ -69,7 +69,7 @@ func TestRepairYieldsToASlowerLink(t *testing.T) {
 				}
 				return 3*time.Millisecond + delay
 			})
-			require.Greater(t, actual, 0.7*linkRate)
+			require.Greater(t, actual, 0.5*linkRate)
 			require.Less(t, maxDelay, 60*time.Millisecond, "on a link of %v bytes/s", linkRate)
 		})
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// Scans take at most a fraction 1/scanIdleFactor of the time, however large the table is.
+	// Scans take at most a fraction 1/scanIdleFactor of the time, however large the table is, unless repair waits for one.
 	scanInterval   = time.Second
 	scanIdleFactor = 10
 	// maxSummaryWait bounds the wait for a fresh scan. After it, the previous one is reported.
@@ -25,6 +25,10 @@ const (
 	// A stream moves one small window at a time, so a node needs several to fill its link.
 	tasksPerNode = 3
 	maxTasks     = 512
+	// longTasksPerNode bounds the tasks of all leaders for extents of at least minLongTaskBytes. Those wait for the throttles,
+	// so more of them only lengthen the queues there, and fix their destinations before the slow nodes are known.
+	longTasksPerNode = 6
+	minLongTaskBytes = 4 << 20
 	// There is a leader for about every eight nodes, and all of them send moves to the same new nodes.
 	movesPerNode = 2
 	maxMoves     = 16
@@ -39,8 +43,8 @@ type coordinator struct {
 	planner  atomic.Pointer[planner]
 	progress rateMeter
 	search   fragmentSearch
-	// scanSignal asks for a scan, and taskSignal reports the end of a task.
-	scanSignal, taskSignal chan struct{}
+	// scanSignal asks for a scan, and taskSignal reports the end of a task. emptyQueueSignal reports that queue has run out.
+	scanSignal, taskSignal, emptyQueueSignal chan struct{}
 	// lengthChecks belongs to the goroutine that scans.
 	lengthChecks map[topology.ShardID]map[topology.DiskID]lengthCheck
 	// probeWritersUntil belongs to it too. Until then, a scrub may read the summaries, so scans ask the writers of
@@ -50,6 +54,10 @@ type coordinator struct {
 	mutex sync.Mutex // Guards the fields below.
 	// queue has the most urgent extents of the last scan that have not been started.
 	queue []candidate
+	// isQueueTruncated means that the last scan found more extents than queue can hold.
+	isQueueTruncated bool
+	// longTaskLimit is the share of the led shards in longTasksPerNode.
+	longTaskLimit int
 	// moves has those of the last scan that have not been started. It is empty during a scan, which
 	// would miss a move that starts after it has read the row.
 	moves   []move
@@ -75,6 +83,8 @@ type coordinator struct {
 type runningTask struct {
 	shard  topology.ShardID
 	cancel context.CancelFunc
+	// isLong is that of the task's candidate.
+	isLong bool
 	// moveNode is the destination if the task is a move, and otherwise 0.
 	moveNode topology.NodeID
 	// restoredBytes is the progress on the replica that the task is restoring.
@@ -94,7 +104,7 @@ func newCoordinator(service *Service) *coordinator {
 	return &coordinator{
 		Service: service, scanSignal: make(chan struct{}, 1), taskSignal: make(chan struct{}, 1), nextScan: make(chan struct{}),
 		running: make(map[extent.ID]runningTask), failures: make(map[extent.ID]failure), transfers: make(map[topology.NodeID]int),
-		failingDestinations: make(map[topology.DiskID]time.Time),
+		failingDestinations: make(map[topology.DiskID]time.Time), emptyQueueSignal: make(chan struct{}, 1),
 	}
 }
 
@@ -131,7 +141,7 @@ func (c *coordinator) scanContinuously(ctx context.Context) {
 		timer := time.NewTimer(max(scanInterval, idleTime))
 		signal := c.scanSignal
 		if idleTime > scanInterval {
-			signal = nil
+			signal = c.emptyQueueSignal
 		}
 		select {
 		case <-timer.C:
@@ -146,8 +156,9 @@ func (c *coordinator) installScan(result *scan) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.queue, c.moves, c.summaries = result.candidates, result.moves, result.summaries
+	c.isQueueTruncated = len(c.queue) == maxQueueLength
 	if result.plan != nil {
-		c.scannedSnapshot = result.plan.snapshot
+		c.scannedSnapshot, c.longTaskLimit = result.plan.snapshot, computeLongTaskLimit(result.plan.snapshot, len(result.shards))
 	}
 	c.rowsAwaitingReferences, c.unrecoverable = result.rowsAwaitingReferences, result.unrecoverable
 	maps.DeleteFunc(c.failures, func(id extent.ID, _ failure) bool { return !result.retried[id] })
@@ -166,8 +177,11 @@ func (c *coordinator) startTasks(ctx context.Context, tasks *sync.WaitGroup) {
 	limit := c.getTaskLimit()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	moveCounts, moveCount := make(map[topology.NodeID]int), 0
+	moveCounts, moveCount, longCount := make(map[topology.NodeID]int), 0, 0
 	for _, task := range c.running {
+		if task.isLong {
+			longCount++
+		}
 		if task.moveNode != 0 {
 			moveCounts[task.moveNode]++
 			moveCount++
@@ -180,13 +194,27 @@ func (c *coordinator) startTasks(ctx context.Context, tasks *sync.WaitGroup) {
 			return
 		}
 		// Urgent extents have slots of their own, so they do not wait for long copies of safer ones.
-		if repairCount := len(c.running) - moveCount; repairCount >= limit && (next.copyCount >= minReachableCopies || repairCount >= 2*limit) {
+		limitFactor := 1
+		if next.copyCount < minReachableCopies {
+			limitFactor = 2
+		}
+		if len(c.running)-moveCount >= limitFactor*limit || next.isLong && longCount >= limitFactor*c.longTaskLimit {
 			return
 		}
-		task := runningTask{shard: next.shard}
-		if c.startTaskLocked(ctx, tasks, next.id, task, func(ctx context.Context) error { return c.repairExtent(ctx, next.id) }) && next.copyCount > priority.urgentCopyCount {
+		task := runningTask{shard: next.shard, isLong: next.isLong}
+		if !c.startTaskLocked(ctx, tasks, next.id, task, func(ctx context.Context) error { return c.repairExtent(ctx, next.id) }) {
+			continue
+		}
+		if task.isLong {
+			longCount++
+		}
+		if next.copyCount > priority.urgentCopyCount {
 			priority.safer = append(priority.safer, task)
 		}
+	}
+	if c.isQueueTruncated {
+		c.isQueueTruncated = false
+		flow.Notify(c.emptyQueueSignal)
 	}
 	// No move starts while a repair runs.
 	for index := 0; index < len(c.moves) && len(c.running) == moveCount && moveCount < maxMoves; index++ {

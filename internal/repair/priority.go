@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // saferShareDivisor gives the share of the task limit that stays with safer extents while an urgent one is copied.
@@ -52,6 +54,17 @@ func (p copyPriority) listPreempted() []runningTask {
 
 func (c *coordinator) getTaskLimit() int {
 	return min(tasksPerNode*len(c.config.View.Snapshot().Nodes), maxTasks)
+}
+
+// computeLongTaskLimit returns the limit of a node that leads ledShardCount shards of the extent table, which are of similar size.
+func computeLongTaskLimit(snapshot *topology.Snapshot, ledShardCount int) int {
+	span, shardCount := keys.GetExtentSpan(), 0
+	for _, shard := range snapshot.Shards {
+		if span.Contains(shard.StartKey) {
+			shardCount++
+		}
+	}
+	return longTasksPerNode * len(snapshot.Nodes) * ledShardCount / max(shardCount, ledShardCount)
 }
 
 // beginCopy records that the task of id copies an extent with copyCount intact copies. It may cancel that task.

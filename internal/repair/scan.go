@@ -28,6 +28,8 @@ type candidate struct {
 	id        extent.ID
 	shard     topology.ShardID
 	copyCount int
+	// isLong means that the extent has at least minLongTaskBytes.
+	isLong bool
 }
 
 // scan is one pass over the rows of the shards that the node leads.
@@ -202,7 +204,8 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	if next.kind == stepSeal {
 		copyCount = min(copyCount, minReachableCopies-1) // The table does not know which copies are whole.
 	}
-	if s.candidates = append(s.candidates, candidate{id, shard, copyCount}); len(s.candidates) >= 2*maxQueueLength {
+	s.candidates = append(s.candidates, candidate{id, shard, copyCount, row.Length >= minLongTaskBytes})
+	if len(s.candidates) >= 2*maxQueueLength {
 		s.trimCandidates()
 	}
 }

@@ -13,8 +13,12 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// maxSteps bounds one task. The next scan queues an extent that needs more.
-const maxSteps = 24
+const (
+	// maxSteps bounds one task. The next scan queues an extent that needs more.
+	maxSteps = 24
+	// lackingCPULoad is in running copies.
+	lackingCPULoad = 4 * tasksPerNode
+)
 
 // restoreFailures has the replicas that one task could not complete, and the first of their errors.
 type restoreFailures struct {
@@ -127,7 +131,16 @@ func (c *coordinator) getCostLocked(node *topology.Node, disk *topology.Disk) in
 	if !c.client.IsReachable(disk.Id) {
 		return -1
 	}
-	return c.transfers[node.Id]
+	return c.countLoadLocked(node, disk.Id)
+}
+
+// countLoadLocked returns the running copies of node, which has disk. A node that lacks CPU counts as busier than the
+// others normally are: its own clients already have the slowest requests.
+func (c *coordinator) countLoadLocked(node *topology.Node, disk topology.DiskID) int {
+	if c.client.LacksCPU(disk) {
+		return c.transfers[node.GetId()] + lackingCPULoad
+	}
+	return c.transfers[node.GetId()]
 }
 
 func (c *coordinator) addTransfers(node topology.NodeID, count int) {
@@ -148,7 +161,7 @@ func (c *coordinator) rankSources(plan *planner, row *extent.Row, destination to
 	defer c.mutex.Unlock()
 	getRank := func(disk topology.DiskID) int {
 		_, node := plan.snapshot.FindDisk(disk)
-		rank := 2 * c.transfers[node.GetId()]
+		rank := 2 * c.countLoadLocked(node, disk)
 		if node.GetZone() != origin.GetZone() {
 			rank += 3
 		}

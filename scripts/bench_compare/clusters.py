@@ -119,10 +119,14 @@ class Cluster(abc.ABC):
     def get_zone(self, index: int) -> str:
         return ZONES[index % len(ZONES)]
 
+    def list_surviving_indexes(self) -> list[int]:
+        """Returns the servers that --kill-zone-after spares, which are all without that option."""
+        killed_zone = None if self.options.kill_zone_after is None else KILLED_ZONE
+        return [index for index in range(self.options.nodes) if self.get_zone(index) != killed_zone]
+
     def list_disk_failure_indexes(self) -> list[int]:
         """Returns the last server of each zone but KILLED_ZONE."""
-        last_indexes = {self.get_zone(index): index for index in range(self.options.nodes)}
-        return [index for zone, index in last_indexes.items() if zone != KILLED_ZONE]
+        return list({self.get_zone(index): index for index in self.list_surviving_indexes()}.values())
 
     def wait_until_healthy(self, token: str) -> None:
         def check_status() -> None:

@@ -40,7 +40,7 @@ class ProgressFollower:
 
     def __init__(self, cluster: Cluster, token: str, load_name: str, log: TextIO) -> None:
         self.cluster, self.token, self.load_name, self.log = cluster, token, load_name, log
-        self.partial_line = ""
+        self.partial_line, self.records_steps = "", True
         self.first_warmup_time = self.first_measurement_time = math.inf
         self.step_threads: list[threading.Thread] = []
 
@@ -53,7 +53,7 @@ class ProgressFollower:
                 self.first_warmup_time = min(self.first_warmup_time, time.monotonic())
             elif line.startswith("   1s "):
                 self.first_measurement_time = min(self.first_measurement_time, time.monotonic() - 1)
-            elif line.startswith(("fixed step: ", "search step: ")):
+            elif self.records_steps and line.startswith(("fixed step: ", "search step: ")):
                 self.step_threads.append(
                     threading.Thread(target=self.record_step, args=[len(self.step_threads) + 1], daemon=True)
                 )
@@ -127,6 +127,8 @@ def run_generators(
         follower = ProgressFollower(
             cluster, credentials.token, load_name, stack.enter_context(first_log_path.open(errors="replace"))
         )
+        # The loads before the one that kills a zone only write its data.
+        follower.records_steps = kill_seconds == cluster.options.kill_zone_after
 
         def have_finished() -> bool:
             exit_codes = [process.poll() for process, _, _ in generators]

@@ -71,11 +71,11 @@ def describe_server(rates: Metrics, gauges: Metrics, host_rates: Metrics) -> Met
     }
 
 
-def format_servers(servers: list[Metrics], listed_indexes: list[int]) -> str:
+def format_servers(servers: dict[int, Metrics], listed_indexes: list[int]) -> str:
     headings = ["mean", "median", "90%", "max", *(f"#{index}" for index in listed_indexes)]
     lines = [" " * 26 + "".join(f"{heading:>8}" for heading in headings)]
-    for name in servers[0]:
-        values = sorted(server[name] for server in servers)
+    for name in servers[listed_indexes[0]]:
+        values = sorted(server[name] for server in servers.values())
         cells = [
             sum(values) / len(values),
             values[len(values) // 2],
@@ -89,25 +89,31 @@ def format_servers(servers: list[Metrics], listed_indexes: list[int]) -> str:
 
 def observe_step(cluster: Cluster, token: str, step_name: str) -> str:
     """Returns the table of the machines. It saves traces of several servers, and profiles of two."""
-    options, addresses = cluster.options, cluster.admin_addresses + cluster.host_metrics_addresses
-    server_count, host_count = len(cluster.admin_addresses), len(cluster.host_metrics_addresses)
+    options, addresses, host_addresses = (
+        cluster.options,
+        cluster.admin_addresses,
+        cluster.host_metrics_addresses,
+    )
+    indexes = cluster.list_surviving_indexes()
+    sampled_addresses = [addresses[index] for index in indexes] + host_addresses
 
     def save_recording(index: int, endpoint: str, suffix: str) -> None:
         path = f"/debug/pprof/{endpoint}?seconds={TRACE_SECONDS}"
         recording = call_admin(addresses[index], token, path, timeout_seconds=TRACE_SECONDS + 20)
         (options.output_directory / f"{step_name}-{suffix}").write_bytes(recording)
 
-    with ThreadPoolExecutor(len(addresses)) as pool:
+    with ThreadPoolExecutor(len(sampled_addresses)) as pool:
         time.sleep(options.observe_after)
-        first = list(pool.map(lambda address: fetch_sample(address, token), addresses))
+        first = list(pool.map(lambda address: fetch_sample(address, token), sampled_addresses))
         time.sleep(options.observe_seconds)
-        last = list(pool.map(lambda address: fetch_sample(address, token), addresses))
+        last = list(pool.map(lambda address: fetch_sample(address, token), sampled_addresses))
         rates = list(map(compute_rates, first, last))
-        servers = [
-            describe_server(rates[index], last[index].metrics, rates[server_count + index % host_count])
-            for index in range(server_count)
-        ]
-        ranking = sorted(range(server_count), key=lambda index: -servers[index]["cores of tyto"])
+        server_count, host_rates = len(indexes), rates[len(indexes) :]
+        servers = {
+            index: describe_server(server_rates, sample.metrics, host_rates[index % len(host_rates)])
+            for index, server_rates, sample in zip(indexes, rates, last, strict=False)
+        }
+        ranking = sorted(indexes, key=lambda index: -servers[index]["cores of tyto"])
         # Evenly spaced ranks represent all gateways. Profiles would slow the traces, so they come later.
         stride = server_count / TRACED_SERVER_COUNT
         traced = [ranking[int((rank + 0.5) * stride)] for rank in range(TRACED_SERVER_COUNT)]
@@ -115,5 +121,5 @@ def observe_step(cluster: Cluster, token: str, step_name: str) -> str:
         profiles = {ranking[0]: "busiest.prof", ranking[server_count // 2]: "median.prof"}
         for endpoint, suffixes in [("trace", traces), ("profile", profiles)]:
             list(pool.map(save_recording, suffixes, [endpoint] * len(suffixes), suffixes.values()))
-    slowest = sorted(range(server_count), key=lambda index: -servers[index]["GET p99 as gateway, ms"])
+    slowest = sorted(indexes, key=lambda index: -servers[index]["GET p99 as gateway, ms"])
     return format_servers(servers, ranking[:BUSIEST_SERVER_COUNT] + slowest[:SLOWEST_SERVER_COUNT])

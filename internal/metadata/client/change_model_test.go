@@ -56,7 +56,7 @@ func (f *fixture) runModelClients() (stop func() (gets, puts []time.Duration)) {
 				return f.client.PutObject(f.ctx, f.bucket, fmt.Sprint(part, "/", index), makeObject("new"), nil)
 			})
 			measure(&gets[part], func() error {
-				_, err := f.other.ReadObject(f.ctx, bucketName, fmt.Sprint(part, "/"))
+				_, err := f.other.GetObject(f.ctx, bucketName, fmt.Sprint(part, "/"))
 				return err
 			})
 		}

@@ -88,4 +88,6 @@ Estimates made 3,100 to 8,000 reads a second at any client rate: two leaders, 50
 | An unchanged estimate is reused, at doubling intervals up to 5 minutes | 7 estimates in an extent's first 10 minutes instead of 60, for a leader with 2,000 extents. This alone saves storage reads |
 | A measurement looks up 16,384 frames at a time | A shard gets 64 frames in a call, instead of two or three |
 
+Together, on 120 machines with 64 to 128 shards, 61 to 169 estimates a second took 41 to 131 calls. The proven reads still exceeded the LISTs by 300 to 3,000 a second; those were not attributed.
+
 Measurements stay proven, because they also find lost moves, and a missed one would wait for a whole round. The reuse grows with the leader's extents, so a small cluster frees space as fast as before.

@@ -184,3 +184,6 @@ Cells are 4,000 reads in virtual time with log-normal latencies (σ = 0.7), befo
 
 The first version failed the test of a mildly slow replica. Three early hedges marked that disk before its mean had passed the limit, a marked disk got no probe, and so each end of the penalty delayed a read. Marked disks are now probed too.
 Reads, encodings and new fragments also avoid a node for which the controller [forecasts](stolen-cpu.md) 35% of stolen CPU; the table lacks that. None of this helps a gateway that is itself slow.
+
+On 120 machines, 5 to 10% of the fetches were then hedged. Extent reads took 7 of the slowest GETs' 53 ms at 120,000/s (before: 42 of 126), and 24 of 188 ms at 445,000/s (66 of 370).
+Those are single runs on different machines, and the builds differ in much else.

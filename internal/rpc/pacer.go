@@ -12,12 +12,12 @@ import (
 // share packets. journal/decisions/write-pacing.md has the measurements behind these values.
 const (
 	// The interval rises from 0 at minPacedUtilization of the machine's CPUs to its full length at fullPacingUtilization.
-	minPacedUtilization, fullPacingUtilization = 0.55, 0.70
+	minPacedUtilization, fullPacingUtilization = 0.58, 0.70
 	// The full length is roundTripsPerInterval times the connection's least round trip, so a short link is never paced.
-	roundTripsPerInterval = 8
-	maxWriteInterval      = 12 * time.Millisecond
+	roundTripsPerInterval = 16
+	maxWriteInterval      = 20 * time.Millisecond
 	// Reads and commits wait for a round trip of ClassControl within their own, so that class has a shorter interval.
-	controlIntervalDivisor = 4
+	controlIntervalDivisor = 10
 	// pacerTick is the resolution of the intervals. A shorter interval counts as none.
 	pacerTick = time.Millisecond
 	// fullPacketBytes are written without regard to the interval.

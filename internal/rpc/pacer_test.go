@@ -63,10 +63,10 @@ func TestMessagesShareWritesOnlyOnABusyMachineAndALongLink(t *testing.T) {
 		expectedWrites     float64
 	}{
 		"idle machine":  {50, time.Millisecond, customMethod, 240},
-		"short link":    {100, 25 * time.Microsecond, customMethod, 240},
-		"busy machine":  {100, time.Millisecond, customMethod, 21},
-		"half the link": {100, 250 * time.Microsecond, customMethod, 61},
-		"control class": {100, time.Millisecond, pacedControlMethod, 81},
+		"short link":    {100, 10 * time.Microsecond, customMethod, 240},
+		"busy machine":  {100, time.Millisecond, customMethod, 13},
+		"medium link":   {100, 250 * time.Microsecond, customMethod, 31},
+		"control class": {100, time.Millisecond, pacedControlMethod, 121},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -25,7 +25,7 @@ Temporary switches changed the variant between steps of 12 to 14 s in a running 
 
 ### 120 servers at 445,000/s, before the other changes
 
-Commit `cdc403c7` has these switches. Three steps had a starved client, and their p99 says nothing.
+Commit `cdc403c7` has these switches. In three steps a client fell behind, and their p99 says nothing.
 
 | interval; for control, ms | packets a request | GET p50, p90, p99 in ms | PUT p50 | idle cores of a server |
 |---|---|---|---|---|

@@ -15,8 +15,6 @@ from .clusters import Cluster, call_admin
 from .step_observer import Sample, compute_rates, fetch_sample, sum_series
 
 SAMPLE_SECONDS = 2
-# Elections and lost connections decide the latency for this long after the kill.
-FAILOVER_SECONDS = 4
 UNDER_REPLICATED_METRIC = "tyto_repair_under_replicated_bytes"
 LIMIT_METRIC = "tyto_extent_repair_limit_bytes_per_second"
 REPAIRED_METRICS = ["tyto_extent_restored_bytes_total", "tyto_extent_rebuilt_fragment_bytes_total"]
@@ -68,7 +66,7 @@ class ZoneLossRecorder:
 
     def record(self) -> None:
         """Appends a row of sums over the servers that answer, every SAMPLE_SECONDS until is_finished."""
-        headings = ["seconds", "servers", "under_replicated_MB", "median_limit_MB/s"]
+        headings = ["seconds", "servers", "under_replicated_MB", "median_limit_MB/s", "10%_limit_MB/s"]
         headings += [column[0] for column in RATE_COLUMNS]
         addresses = self.cluster.admin_addresses
         with ThreadPoolExecutor(len(addresses)) as pool, self.path.open("w") as table:
@@ -85,11 +83,13 @@ class ZoneLossRecorder:
                 byte_count = sum_metrics(new_rows, REPAIRED_METRICS) - sum_metrics(old_rows, REPAIRED_METRICS)
                 self.progress.append((seconds, self.progress[-1][1] + byte_count))
                 rates = [compute_rates(*pair) for pair in pairs]
+                limits = sorted(sum_series(row, LIMIT_METRIC) for row in new_rows)
                 cells = [
                     seconds,
                     len(pairs),
                     sum_metrics(new_rows, [UNDER_REPLICATED_METRIC]) / 1e6,
-                    statistics.median(sum_series(row, LIMIT_METRIC) for row in new_rows) / 1e6,
+                    limits[len(limits) // 2] / 1e6,
+                    limits[len(limits) // 10] / 1e6,
                     *(sum_metrics(rates, metrics) / unit for _, metrics, unit in RATE_COLUMNS),
                 ]
                 row = (f"{cell:{len(heading)}.0f}" for heading, cell in zip(headings, cells, strict=True))
@@ -127,7 +127,8 @@ class ZoneLossRecorder:
         inverse = [(total, seconds) for seconds, total in self.progress]
         start, end = (interpolate(inverse, first_bytes + share * byte_count) for share in (0.1, 0.9))
         summary = self.format_period("all zones", step_start, 0, samples)
-        summary += self.format_period("without the zone", FAILOVER_SECONDS, failure_seconds, samples)
+        # The first half has the elections, and the repair of the extents that the zone was writing.
+        summary += self.format_period("without the zone", failure_seconds / 2, failure_seconds, samples)
         summary += self.format_period(f"10 to 90% of {byte_count / 1e9:.1f} GB repaired", start, end, samples)
         print(summary, end="", file=sys.stderr)
         with self.path.open("a") as table:

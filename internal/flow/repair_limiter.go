@@ -9,14 +9,15 @@ import (
 const (
 	// After the loss of a zone, the 80 survivors of 120 nodes must copy 30 TB in 3.5 hours.
 	requiredRepairRate = 30e12 / 80 / (3.5 * 60 * 60)
-	// guaranteedRepairRate is in bytes per second that a node receives. Its margin covers the probes, uneven work,
-	// and the nodes that take no copies because they lack CPU.
-	guaranteedRepairRate = requiredRepairRate * 3 / 2
+	// guaranteedRepairRate is in bytes per second that a node receives. The mean node reaches about
+	// repairUtilization of it, because of the probes, uneven work, and the nodes that lack CPU.
+	guaranteedRepairRate = requiredRepairRate / repairUtilization
+	repairUtilization    = 0.55
 	// repairOutFactor lets a node send faster than it receives. The means of both are equal, and a copy that waited in two
 	// queues of one rate would leave each of them empty for a part of the time.
 	repairOutFactor = 1.5
 	// repairTransferDuration exceeds transferDuration, because each transfer costs a request, a disk operation and a round trip.
-	repairTransferDuration = 6 * time.Millisecond
+	repairTransferDuration = 5 * time.Millisecond
 
 	// These apply to the guarantee in each interval: before the first standing queue, after it, and during one.
 	repairSlowStartFactor = 1.4

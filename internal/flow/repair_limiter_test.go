@@ -50,7 +50,7 @@ func TestRepairKeepsItsRateWhileStallsHoldOtherWorkAtTheFloor(t *testing.T) {
 			return 10 * time.Millisecond
 		}
 		require.Less(t, runLimiter(false, getLatency), requiredRepairRate/5, "other background work")
-		require.InEpsilon(t, 1.35*requiredRepairRate, runLimiter(true, getLatency), 0.05, "repair")
+		require.InEpsilon(t, 0.9*guaranteedRepairRate, runLimiter(true, getLatency), 0.05, "repair")
 	})
 }
 

@@ -263,7 +263,7 @@ func (l *lookup) readRecord(view journal.ReadView, item *metadata.LookupItem, id
 func (l *lookup) finish(err error) (*metadata.LookupResponse, error) {
 	if err != nil {
 		if classifyJournalError(err) == metadata.Status_STATUS_NOT_LEADER {
-			return &metadata.LookupResponse{Hint: l.server.getHint(l.request.RouteKey)}, nil
+			return &metadata.LookupResponse{Hint: l.server.getHint(l.findHintKey())}, nil
 		}
 		return nil, err
 	}
@@ -279,6 +279,21 @@ func (l *lookup) finish(err error) (*metadata.LookupResponse, error) {
 		}
 	}
 	return response, nil
+}
+
+// findHintKey returns a requested key that has moved to another local shard, or else RouteKey. After a split into several parts,
+// hints for RouteKey would reveal them one by one.
+func (l *lookup) findHintKey() []byte {
+	if l.shard != nil && l.shard.replica.ShardID() == l.request.ShardId && l.term == nil {
+		return l.request.RouteKey // The gateway needs the leader, whose range may differ from this replica's.
+	}
+	for _, item := range l.request.Items {
+		key := keys.EncodeObject(item.BucketId, string(item.Key))
+		if owner := l.server.findShard(key); owner != nil && owner.replica.ShardID() != l.request.ShardId {
+			return key
+		}
+	}
+	return l.request.RouteKey
 }
 
 // needsSession reports whether the request asks for a session lease, and may get one.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/rpc"
 )
 
 func TestRecordReadDuringASplitIsNotValidatedByTheOldLeader(t *testing.T) {
@@ -33,5 +34,23 @@ func TestRecordReadDuringASplitIsNotValidatedByTheOldLeader(t *testing.T) {
 		f.putObject("6/", makeObject("new")) // The writer learns the route, so the old leader sees no write to the key.
 		f.putObject("7/", makeObject("new"))
 		requireContent("new")
+	})
+}
+
+func TestLookupFindsTheLastPartOfASplitWithoutVisitingTheOthers(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startLeaselessCluster(t)
+		_, err := f.other.GetObject(f.ctx, bucketName, "7/")
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		modelChanges["split"](f)
+		time.Sleep(time.Second)
+		const roundTrip = 20 * time.Millisecond
+		f.Network.SetDefaultConditions(rpc.Conditions{Delay: roundTrip / 2})
+		start := time.Now()
+		_, err = f.other.GetObject(f.ctx, bucketName, "7/")
+		require.NoError(t, err)
+		require.Less(t, time.Since(start), 8*roundTrip)
 	})
 }

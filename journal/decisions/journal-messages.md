@@ -50,6 +50,17 @@ To Raft that is a delay of the network, so it needs no protocol version. Leases 
 **C. The deferred followers are those with the slowest acknowledgments.** They used to be those that a commit had last waited for, so a starved follower returned after a few late commits of others.
 The shorter commits also shorten A's delay, which costs envelopes. While commits queue, one entry in a tick now suffices to defer appends.
 
+## On 120 machines
+
+One run each, with the main job's mix, before and after A to C and other changes of the same day. So the latencies cannot be attributed, but the counts can.
+
+| requests/s, shards | entries/s | envelopes/s |
+|---|---|---|
+| 120,000 on 65 | 2,680 to 2,030 | 45,600 to 33,800 |
+| 445,000 on about 125 | 12,250 to 3,200 | 137,700 to 52,600 |
+
+Of those 33,800, appends and their acknowledgments were 23,100, heartbeats and their responses 7,600, and pings 3,000.
+
 ## What was not met, and not built
 
 **Half of the envelopes go only at round trips of 14 ms or more, and a commit takes up to 6 ms longer at the median and 10 at p99.** Without a longer commit, B alone saves 10%. The rest is five appends and five acknowledgments for each entry.

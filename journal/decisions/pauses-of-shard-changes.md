@@ -3,22 +3,23 @@
 ## Problem
 
 On 120 machines, keys had gaps of 1 to 4 s without a fault, while shards split and moved. A lake moves to new prefixes all the time, so that happens beside the full load.
-The first suspect was that a snapshot's ingestion stalls all shards of its store. **It was the smallest of three causes found.** None was reproduced at 4 s.
+The first suspect was that a snapshot's ingestion stalls all shards of its store. **It was the smallest of three causes found.** The model shows gaps of over 1 s, and none of 4 s.
 
 ## A split into eight parts
 
 `go test ./internal/metadata/client -run ShardChangeModel -v -change-model-runs 6` runs the real stores and gateways in virtual time. Each link draws a log-normal delay every 10 ms, and a disk operation
-takes 1 to 3 ms, except on Pebble's manifest. Each part gets a GET and a PUT every 20 ms. The figures are the longest request of a part in ms: the median and the maximum over the parts of 6 or 8 runs.
+takes 1 to 3 ms, except on Pebble's manifest. Each part gets a GET and a PUT every 20 ms. The figures are the longest request of a part in ms: the median and the maximum over the parts of 6 runs.
 
 | | round trip 3 ms: GET | PUT | round trip 30 ms: GET | PUT |
 |---|---|---|---|---|
-| No change | 17, 22 | 24, 31 | 189, 255 | 175, 224 |
-| A voter moves | 18, 30 | 24, 35 | 182, 222 | 176, 210 |
-| The leader moves, before | 26, 41 | 27, 38 | 292, 358 | 249, 372 |
-| The leader moves, now | 25, 50 | 28, 41 | 290, 332 | 216, 273 |
-| Split, before | 102, 171 | 100, 164 | **706, 1,487** | 633, 1,116 |
-| With 1 and 2 | 49, 79 | 69, 106 | 460, 793 | 566, 978 |
-| With 3 too | 57, 82 | 75, 139 | **324, 450** | 309, 374 |
+| No change | 19, 23 | 25, 31 | 173, 231 | 193, 216 |
+| A voter moves | 20, 33 | 25, 34 | 188, 212 | 167, 193 |
+| The leader moves, before | 38, 51 | 27, 38 | 334, 363 | 222, 252 |
+| The leader moves, with 1 | 32, 53 | 27, 40 | 318, 365 | 228, 274 |
+| Split, before | 95, 185 | 99, 184 | **820, 1,182** | 614, 1,094 |
+| With 1 and 2 | 61, 96 | 79, 120 | 641, 1,082 | 642, 1,013 |
+| With 3 too | 59, 77 | 76, 133 | 429, 660 | 296, 365 |
+| With 4 too | 59, 81 | 75, 111 | **316, 427** | 301, 346 |
 
 1. **Quorum reads continue until the leader has flushed the split.** They had stopped with the leases, for a commit and a flush. In the leader's term no follower learns of the commit before the leader has applied it (I16),
    so the new shard has no replica yet. A later term fails the read's proof. But those reads hand out stamps, which the old leader would go on validating for keys that it has given away. So the stamps end a second time
@@ -27,6 +28,8 @@ takes 1 to 3 ms, except on Pebble's manifest. Each part gets a GET and a PUT eve
    was repeated after 200 ms or more. A store now keeps the candidate's request until it has opened the shard.
 3. **All seven splits are proposed in one message, and applied with one flush.** They had run in series, 50 ms apart. Each made the gateways' routes stale, and a gateway needs two or three round trips to correct one,
    so the low keys could starve for the whole series. They are still seven entries, which release 0.4 applies one by one. A leader that applies only some of them stays suspended.
+4. **A misrouted lookup is answered with the shard of a requested key.** The hint described the start of the gateway's route, so the gateway learned the eight parts one round trip at a time.
+   The model first missed that, because it read by the query that listings use. So did the test of the stamps, whose mutant survived.
 
 The first version of 2 took the successors in turn. Two tests of recovery then failed, because they assume that the voter of rank 0 leads the new shard. In one, bytes in flight from another leader reached a zone that was to lack them, and the value was right.
 The candidate is now the healthy voter of lowest rank, which spreads the leaders as well.

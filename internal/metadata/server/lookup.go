@@ -288,7 +288,7 @@ func (l *lookup) findHintKey() []byte {
 		return l.request.RouteKey // The gateway needs the leader, whose range may differ from this replica's.
 	}
 	for _, item := range l.request.Items {
-		key := keys.EncodeObject(item.BucketId, string(item.Key))
+		key := keys.EncodeObject(item.BucketId, item.Key)
 		if owner := l.server.findShard(key); owner != nil && owner.replica.ShardID() != l.request.ShardId {
 			return key
 		}

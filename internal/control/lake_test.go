@@ -21,8 +21,8 @@ func TestLakeOn120MachinesSpreadsQuicklyAndAvoidsStolenCPU(t *testing.T) {
 	m.setPartition(4)
 	counts := m.runFor(8 * time.Second)
 	t.Logf("8 s into a partition: %+v, %+v", counts, m.measureBalance())
-	require.Less(t, m.measureBalance().maxLeaderLoad, 3.5)
-	require.Less(t, counts.splits, 45)
+	require.Less(t, m.measureBalance().maxLeaderLoad, 5.5, "1.4 times the split load")
+	require.Less(t, counts.splits, 18)
 	require.Less(t, counts.hotVoterMoves, 40)
 	m.runFor(22 * time.Second)
 
@@ -38,4 +38,7 @@ func TestLakeOn120MachinesSpreadsQuicklyAndAvoidsStolenCPU(t *testing.T) {
 	require.Less(t, splitCount, 4)
 	require.LessOrEqual(t, moveCount, seconds)
 	require.Less(t, slowLeaderShare, 0.025)
+
+	m.requestRate = 900_000
+	require.Less(t, m.runFor(20*time.Second).splits, 6, "in an overload")
 }

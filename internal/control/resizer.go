@@ -41,6 +41,14 @@ const (
 	// Above that minimum, the default is at most smallClusterSplitLoad on nine nodes, and that limit falls with their number to
 	// largeClusterSplitLoad. More gateways send the same accesses in more messages, which are what a leader pays for.
 	smallClusterSplitLoad, largeClusterSplitLoad = 60_000, 10_000
+	// From manyMachineCount separate machines, a leader pays more for its gateways than for its accesses. The default is then
+	// manyMachineSplitLoadFactor times the load per node, from minSplitLoadPerMachine times their number, up to
+	// manyMachineMinSplitLoad, to manyMachineMaxSplitLoad. So an overload of all shards splits none. Up to twice that load, a split
+	// needs manyMachineHotIntervalCount intervals in a row, in which the leader learns the cluster's new load.
+	// See journal/decisions/moving-load.md.
+	manyMachineCount, manyMachineSplitLoadFactor, minSplitLoadPerMachine = 60, 4, 125
+	manyMachineMinSplitLoad, manyMachineMaxSplitLoad                     = 15_000, 40_000
+	manyMachineHotIntervalCount                                          = 4
 	// One decision divides a shard into at most maxPartCount parts, each with about partLoadShare of the split load
 	// and at least minPartSampleCount sampled keys.
 	maxPartCount       = 8
@@ -104,7 +112,15 @@ func measureCluster(snapshot *topology.Snapshot) clusterSize {
 	return clusterSize{nodeCount: countStoreNodes(snapshot), isOneMachine: !hasOtherHost}
 }
 
+func (s clusterSize) hasManyMachines() bool {
+	return !s.isOneMachine && s.nodeCount >= manyMachineCount
+}
+
 func (c *ResizeConfig) getSplitLoad(size clusterSize, clusterLoad float64) float64 {
+	if size.hasManyMachines() {
+		minimum := float64(min(minSplitLoadPerMachine*size.nodeCount, manyMachineMinSplitLoad))
+		return cmp.Or(c.SplitLoad, max(minimum, min(manyMachineMaxSplitLoad, manyMachineSplitLoadFactor*clusterLoad/float64(size.nodeCount))))
+	}
 	const minNodeCount = topology.ZoneCount * topology.VotersPerZone
 	nodeCount, dividend, factor := max(minNodeCount, size.nodeCount), separateSplitLoad, float64(splitLoadFactor)
 	if size.isOneMachine {
@@ -119,7 +135,9 @@ func (c *ResizeConfig) getSplitLoad(size clusterSize, clusterLoad float64) float
 type shardHistory struct {
 	// hotKeys is the sample of the previous interval if that exceeded the split load, and otherwise nil.
 	hotKeys [][]byte
-	coldFor time.Duration
+	// hotIntervalCount counts such intervals in a row.
+	hotIntervalCount int
+	coldFor          time.Duration
 	// load is that of the previous interval, in key accesses a second, if isMeasured.
 	load       float64
 	isMeasured bool
@@ -158,12 +176,16 @@ func (h *shardHistory) planResize(config ResizeConfig, snapshot *topology.Snapsh
 	hasKeyLoad := float64(load.KeyCount) >= min(minSplitKeyCount, splitLoad*config.Interval.Seconds())
 	if h.hotKeys = nil; h.load > splitLoad && hasKeyLoad {
 		h.hotKeys = load.Keys
+		h.hotIntervalCount++
+	} else {
+		h.hotIntervalCount = 0
 	}
 	if h.coldFor += config.Interval; h.load*coldLoadDivisor > config.getSplitLoad(size, math.Inf(1)) {
 		h.coldFor = 0
 	}
 	isExtentShard := keys.GetExtentSpan().Contains(shard.StartKey)
-	isSustained := h.meanLoad > splitLoad || h.load > 2*splitLoad
+	isPremature := size.hasManyMachines() && h.hotIntervalCount < manyMachineHotIntervalCount
+	isSustained := h.meanLoad > splitLoad && !isPremature || h.load > 2*splitLoad
 	splitKeys := findSplitKeys(previousKeys, h.hotKeys, h.load/splitLoad)
 	switch {
 	case shard.Id == topology.RootShardID:

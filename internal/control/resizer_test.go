@@ -58,7 +58,7 @@ func TestOverloadedShardSplitsIntoSeveralPartsAtOnce(t *testing.T) {
 }
 
 func TestSplitLoadFollowsTheLoadPerNode(t *testing.T) {
-	for clusterLoad, expected := range map[float64]float64{0: minSplitLoad, 480_000: 8000, 900_000: 10_000} {
+	for clusterLoad, expected := range map[float64]float64{0: 15_000, 540_000: 18_000, 2_000_000: 40_000} {
 		require.Equal(t, expected, (&ResizeConfig{}).getSplitLoad(clusterSize{nodeCount: 120}, clusterLoad))
 	}
 	for nodeCount, expected := range map[int]float64{9: 30_000, 36: 20_000, 1000: minSplitLoad} {
@@ -121,7 +121,7 @@ func TestListingsWithFewKeyAccessesSplitNoShard(t *testing.T) {
 }
 
 func TestSplitLoadFallsWithTheNumberOfNodes(t *testing.T) {
-	for nodeCount, expected := range map[int]float64{0: 60_000, 9: 60_000, 18: 30_000, 120: 10_000} {
+	for nodeCount, expected := range map[int]float64{0: 60_000, 9: 60_000, 18: 30_000, 57: 10_000} {
 		require.Equal(t, expected, (&ResizeConfig{}).getSplitLoad(clusterSize{nodeCount: nodeCount}, 10_000_000))
 		require.Equal(t, 500.0, (&ResizeConfig{SplitLoad: 500}).getSplitLoad(clusterSize{nodeCount: nodeCount}, 10_000_000))
 	}

@@ -17,7 +17,7 @@ const (
 	// A starved node leads no shard with minEvacuatedLoad, unless the successor would have starvedSlowdown times its load.
 	minEvacuatedLoad, starvedSlowdown = 200, 4
 	// In the choice of a leader, a node's load counts 1 + stolenShareFactor times its long forecast.
-	stolenShareFactor = 8
+	stolenShareFactor = 4
 	// Nodes learn the forecasts from minPublishedStolenPercent on, in multiples of stolenPercentResolution.
 	minPublishedStolenPercent, stolenPercentResolution = 15, 5
 )

@@ -52,6 +52,30 @@ All changes, with those for stolen CPU and its synthetic bursts (ten seeds):
 
 **The cost is a less even load of the voters.** `TestPlannerLevelsLeadersAndVotersByLoad` allowed 1.25 times the mean, and now allows 1.6.
 
+## A higher split load on many machines
+
+One run of each on 120 machines had the changes above, and settled prefixes. At 445,000/s, in steps of 12 s:
+
+| split load | shards | GET p50, p99 in a settled step, ms | packets for a request | leader moves a second once settled |
+|---|---|---|---|---|
+| The default, at most 10,000 | 125 | 61, 299 | about 8 | 0.1 to 1.2 |
+| 15,000 | 70 | 55, 215 | 7.6 | 0.1 to 0.2 |
+
+With the default, a new partition together with the rise from 120,000/s took 74 splits in 22 s. An overload of 909,000/s then split on to 179 shards, which afterwards cost 18 packets for a request at 120,000/s in place of 14.
+A leader pays mostly for each gateway, so its split load should rise with their number, where it used to fall.
+
+From 60 separate machines the default is now four times the load per node, between 15,000 (on 120 machines) and 40,000. That is about 18,000 at 445,000/s, and doubles in an overload of twice that rate.
+A leader learns the cluster's load about 3 s after its own, so up to twice the split load it waits for four intervals. A lower minimum would split a rising load by the old value.
+With so few leaders, the preference for machines without stolen CPU fell back from a factor of 8 to 4, which lowered the busiest leader from about 21,000 accesses a second to 19,000.
+
+| in the model, ten seeds | before: splits, leader moves, voter moves | after |
+|---|---|---|
+| A partition at 445,000/s | 34, 65, 38 | 10, 17, 31 |
+| A constant minute | 1, 50, 1 | 0.2, 14, 1 |
+| 20 s at 900,000/s | 35 splits on the machines | 1, 6, 9 |
+
+**Leaders with 15,000 to 19,000 accesses a second, and about 27,000 in the first seconds of a partition, exceed what the machines had shown when this was chosen.** The values for 60 to 119 machines are an interpolation.
+
 ## What failed, or was not built
 
 - **Moving a leader to a node that is no voter,** by one snapshot and a transfer, lowered the busiest leader from 2.1 to 1.8 times the mean. A node that leads two shards was no slower on the machines, so it was dropped.
@@ -60,6 +84,6 @@ All changes, with those for stolen CPU and its synthetic bursts (ten seeds):
 
 ## What stands in the way
 
-- Half of 445,000/s on 16 ranges takes about 34 splits, each of which pauses 1 to 2% of the load for the times above. Only a higher split load has fewer: 17 at 1.7 times.
+- Half of 445,000/s on 16 ranges still takes about ten splits, each of which pauses about 4% of the load for the times above.
 - A new bucket stays on nine nodes for about 5 s.
 - Shards do not merge when the load falls, unless they are under 2 MiB. At 120,000/s, 120 shards in place of 65 cost 1.0 read rounds and 0.73 envelopes for a request in place of 0.67 and 0.38.

@@ -62,4 +62,4 @@ The busiest leader now has 3.0 times the mean load in place of 2.2, which is abo
 - **Without the credit,** the mean was 0.75 moves a second, but one seed had 1.07.
 - **Voters do not leave a starved node.** A burst ends before a snapshot pays, and read rounds and deferred appends already skip slow followers.
 - **Choosing the first leader of a split's part,** by an ID that gives it rank 0, would save a move for many splits. In virtual time with round trips of 40 ms and uneven disks, rank 0 won only 15 of 40 such elections.
-- **A higher split load** halves the moves and the splits in the model. What a leader with 15,000 accesses a second costs on those machines is not measured.
+- **A higher split load** halves the moves and the splits in the model. It [became the default](moving-load.md#a-higher-split-load-on-many-machines) after these figures.

@@ -4,6 +4,7 @@
 
 On 120 machines, keys had gaps of 1 to 4 s without a fault, while shards split and moved. A lake moves to new prefixes all the time, so that happens beside the full load.
 The first suspect was that a snapshot's ingestion stalls all shards of its store. **It was the smallest of three causes found.** The model shows gaps of over 1 s, and none of 4 s.
+In a later run, the steps with a p99 of seconds each had one starved client.
 
 ## A split into eight parts
 
@@ -34,7 +35,8 @@ takes 1 to 3 ms, except on Pebble's manifest. Each part gets a GET and a PUT eve
 The first version of 2 took the successors in turn. Two tests of recovery then failed, because they assume that the voter of rank 0 leads the new shard. In one, bytes in flight from another leader reached a zone that was to lack them, and the value was right.
 The candidate is now the healthy voter of lowest rank, which spreads the leaders as well.
 
-What remains is the followers' flush, the election and the gateways' discovery. A hint that names the candidate or the successor before it has won should save one or two round trips. It was not built: a move delays under 1% of the keys for that long.
+What remains is the followers' flush, the election, and the first read round. **Hints that name the candidate or the successor before it has won gained nothing,** and were dropped. They were expected to save
+one or two round trips. At 30 ms the median of the longest GET was 328 ms in a split and 318 in a move, against 316 and 318 (10 runs).
 
 ## Stalls of a whole store
 

@@ -26,6 +26,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Checking every answer at full speed](decisions/checking-answers.md)
 - [Running CI side by side](decisions/ci-runner.md)
 - [Defects of clients: which a server can prevent](decisions/client-defects.md)
+- [Packets between client and server](decisions/client-packets.md)
 - [Forming a cluster, and knowing whose disk is whose](decisions/cluster-formation.md)
 - [The size of the cluster map](decisions/cluster-map-size.md)
 - [The default coherence mode](decisions/coherence-modes.md)
@@ -36,6 +37,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Keeping and reporting a diverged history](decisions/divergence.md)
 - [Refusing a downgrade](decisions/downgrade-refusal.md)
 - [Downloads that outlast their version](decisions/download-pins.md)
+- [Erasure coding under the full load](decisions/encoding-under-load.md)
 - [Encryption at rest: a derived key for each write, and sealed chunks inside ordinary blocks](decisions/encryption-at-rest.md)
 - [Removing the cost of encryption and of sessions](decisions/encryption-cost.md)
 - [Erasure coding by default](decisions/erasure-coding-by-default.md)
@@ -49,11 +51,13 @@ Each entry records what was known when it was written: the problem, the options 
 - [Forwarded bodies: one append and one entry for all gateways](decisions/forwarded-bodies.md)
 - [Forwarded lookups](decisions/forwarded-lookups.md) **(not in the product)**
 - [Finding garbage without counting it](decisions/garbage-estimation.md)
+- [A guaranteed rate for repair](decisions/guaranteed-repair-rate.md)
 - [No proof ends the deletion hold of a lost journal store](decisions/hold-of-a-lost-store.md)
 - [The hot manifest](decisions/hot-key.md)
 - [The HTTP server](decisions/http-server.md)
 - [What a commit costs, and how entries are batched](decisions/journal-batching.md)
 - [Elections, leases and restart recovery](decisions/journal-elections.md)
+- [The journal's messages on a network that queues](decisions/journal-messages.md)
 - [Returning a journal store to the journal disk](decisions/journal-store-return.md)
 - [Large objects: memory, copies and the disk queue](decisions/large-objects.md)
 - [A disk with sectors above 4 KiB is refused](decisions/large-sectors.md)
@@ -67,6 +71,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Relays for a popular key](decisions/lookup-relays.md)
 - [Why a lookup waits longer than a call](decisions/lookup-waits.md)
 - [Our own MD5 lanes stay: the one library is slower and shares one thread](decisions/md5-library.md)
+- [Following a load that moves to new prefixes](decisions/moving-load.md)
 - [Naming the objects behind a loss](decisions/naming-lost-objects.md)
 - [Spreading a new bucket](decisions/new-bucket.md)
 - [Running beside one release, and opening the disks of all](decisions/old-releases.md)
@@ -75,6 +80,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Deleting a replica needs a proof](decisions/orphan-proofs.md)
 - [Shedding overload](decisions/overload.md)
 - [Partial partitions](decisions/partial-partitions.md)
+- [Pauses of splits and moves](decisions/pauses-of-shard-changes.md)
 - [The identity of a peer](decisions/peer-identity.md)
 - [Refusing statements that cannot match](decisions/policy-validation.md)
 - [Checking the promises from outside](decisions/promise-test.md)
@@ -107,6 +113,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Small writes: hedge early, and share messages](decisions/small-writes.md)
 - [Packets on sparse connections](decisions/sparse-connections.md) **(not in the product)**
 - [Splits, merges and the rebuild of a lost shard](decisions/splits-and-merges.md)
+- [Leaders and stolen CPU](decisions/stolen-cpu.md)
 - [Leases when a clock stops](decisions/stopped-clocks.md)
 - [Reclamation when a clock has stopped](decisions/stopped-writer.md)
 - [When a node may give up its journal store](decisions/store-replacement.md)
@@ -121,10 +128,13 @@ Each entry records what was known when it was written: the problem, the options 
 - [Wake-ups, and the cost of a request below saturation](decisions/wake-ups.md)
 - [Widening the random fault checks](decisions/wider-fault-checks.md)
 - [The cluster map keeps each replaced master key, wrapped by its successor](decisions/wrapped-master-keys.md)
+- [Pacing the writes of shared connections](decisions/write-pacing.md)
+- [Keeping small writes off machines with stolen CPU](decisions/writes-and-stolen-cpu.md)
 - [Recovery after a whole zone is rolled back](decisions/zone-rollback.md)
 
 ## Measurements
 
+- [Allocations of the main job](measurements/allocations-of-the-main-job.md)
 - [Balancing on 60 processes](measurements/balancing-on-60-processes.md)
 - [What the fixes since b42705b cost together](measurements/cost-of-all-fixes.md)
 - [What the fixes since release 0.4 cost the main job](measurements/cost-of-the-fixes-since-0.4.md)
@@ -134,6 +144,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [The default path with versioning, lifecycle, policies and encryption](measurements/default-path-with-features.md)
 - [The disk as the limit](measurements/disk-limit.md)
 - [The targets for failures and scale](measurements/failure-and-scale-targets.md)
+- [The main job on 120 machines, after the bug fixes](measurements/main-job-on-120-machines.md)
 - [Measuring builds against each other](measurements/measurement.md)
 - [The cost of applying and listing](measurements/metadata-costs.md)
 - [The default path on 36 machines](measurements/on-36-machines.md)
@@ -422,6 +433,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [After a restore, the status reported a loss for the whole snapshot window](bugs/retained-extent-reports-false-loss.md)
 - [A rule that retains versions stalls a shard after the newest ones were deleted](bugs/retained-version-count-stalls-shard.md)
 - [Retiring a master key as the manual said lost objects, and nothing reported it](bugs/retired-master-key-loses-objects.md)
+- [The retry of a map change undid a later change](bugs/retried-map-change-undoes-a-later-one.md)
 - [Retries got 503 on a healthy cluster, or an incomplete result](bugs/retry-got-503-or-an-incomplete-result.md)
 - [A retry had another request ID than its first attempt, or none](bugs/retry-had-another-request-id.md)
 - [Tyto refused metadata that it had returned itself](bugs/returned-metadata-could-not-be-stored.md)
@@ -466,6 +478,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [One slow upload kept other clients' dead bytes on disk for as long as it lasted](bugs/slow-upload-blocks-reclamation.md)
 - [A burst of listings that returned one key each got SlowDown](bugs/small-listings-refused.md)
 - [Overwrites got 507 while live data used an eighth of the disks](bugs/snapshot-window-fills-small-disks.md)
+- [CI ran tests with timeouts of 200 ms at idle priority](bugs/socket-tests-at-idle-priority.md)
 - [A shard with one voter elected no leader after that voter restarted](bugs/sole-voter-never-restarts.md)
 - [A shard that a superseded majority split off after a merge kept its leader](bugs/split-after-superseded-merge-serves.md)
 - [A shard that was split off a superseded rebuild kept serving](bugs/split-of-superseded-rebuild-serves.md)

@@ -57,9 +57,16 @@ func (c *call) admit() (err error) {
 		if size := c.exchange.ContentLength; size > 0 && size <= maxRefusedBodySize {
 			_, _ = io.Copy(io.Discard, c.exchange) // After an error, the response closes the connection.
 		}
-		selected.overload.delayRefusal(c.started)
 	}
 	return err
+}
+
+// delayRefusal precedes a 503. It includes the quick failures of a shard without a leader, which a client repeats as quickly.
+func (c *call) delayRefusal() {
+	if c.permit.controller != nil && !c.hasSentDeclaration {
+		c.releaseBodyBuffer()
+		c.permit.refuse()
+	}
 }
 
 func (c *call) estimateCost() int64 {

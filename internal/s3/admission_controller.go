@@ -91,7 +91,7 @@ func newAdmissionControllers(busyLoad int64) (readAdmission, writeAdmission *adm
 }
 
 // acquirePermit never waits. After a refusal by a window it returns both a permit and an error, and the caller must call
-// overloadDetector.delayRefusal before it releases the permit.
+// permit.refuse.
 func (a *admissionController) acquirePermit(request admissionRequest) (permit, error) {
 	demand, isAcquired := a.demand.tryAcquire(request.accessKeyID, 1, a.maxDemand)
 	if !isAcquired {

@@ -62,16 +62,18 @@ func runModel(t *testing.T, name string, test func(t *testing.T, m *loadModel, r
 
 func (m *loadModel) sendRequest(request modelRequest) {
 	arrival, a := time.Now(), request.controller
-	admission := admissionRequest{accessKeyID: cmp.Or(request.accessKeyID, "key"), arrival: arrival, cost: max(request.cost, 1), target: request}
+	admission := admissionRequest{accessKeyID: cmp.Or(request.accessKeyID, unrestrictedKey.Id), arrival: arrival, cost: max(request.cost, 1), target: request}
 	acquired, err := a.acquirePermit(admission)
 	if err == nil {
 		acquired.suspend() // As for the body of a PUT.
 		acquired.resume(arrival)
 		request.serve()
-	} else {
-		a.overload.delayRefusal(arrival)
 	}
-	acquired.release(err == nil && time.Since(arrival) < requestDeadline)
+	if err == nil && time.Since(arrival) < requestDeadline {
+		acquired.release(true)
+	} else {
+		acquired.refuse()
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.outcomes = append(m.outcomes, requestOutcome{request, arrival.Sub(m.start), time.Since(m.start), err != nil})
@@ -142,6 +144,9 @@ func TestOverloadIsShedBeforeAnyDeadlineAndEnds(t *testing.T) {
 			served, refused := m.collectLatencies(selectAll)
 			require.Less(t, slices.Max(served), requestDeadline)
 			require.LessOrEqual(t, slices.Max(refused), maxRefusalDelay)
+			if factor == 2 {
+				require.Less(t, slices.Max(refused), usualRefusalDelay*11/10)
+			}
 			served, _ = m.collectLatencies(selectEnded(start, end))
 			require.InEpsilon(t, capacity*(end-start).Seconds(), len(served), 0.02)
 			served, _ = m.collectLatencies(selectEnded(end-5*time.Second, end))
@@ -160,6 +165,13 @@ func TestRefusalsAreDelayedOnlyBeyondTheirShare(t *testing.T) {
 		served, refused := m.collectLatencies(selectEnded(end-10*time.Second, end))
 		require.InEpsilon(t, 10*capacity, len(served), 0.01)
 		require.InEpsilon(t, 10*capacity/requestsPerRefusal, len(refused), 0.25)
+	})
+	// No two of these refusals overlap unless the first is delayed.
+	runModel(t, "nothing is served", func(t *testing.T, m *loadModel, reads *admissionController) {
+		fillShardWindow(reads, 0)
+		m.startOpenLoop(modelRequest{controller: reads}, 100, 0, end)
+		_, refused := m.collectLatencies(selectEnded(end/2, end))
+		require.InEpsilon(t, maxRefusalDelay, slices.Min(refused), 0.01)
 	})
 	runModel(t, "small excess", func(t *testing.T, m *loadModel, reads *admissionController) {
 		m.startOpenLoop(modelRequest{controller: reads, serve: newQueue(capacity)}, capacity*11/10, 0, end)
@@ -272,6 +284,25 @@ func TestNodeWithTooLittleCPUAdmitsWhatItServes(t *testing.T) {
 		served, _ = m.collectLatencies(selectEnded(end-5*time.Second, end))
 		require.Less(t, slices.Max(served), time.Second)
 		require.InEpsilon(t, 5*capacity, len(served), 0.1)
+	})
+}
+
+// The clients' requests fail in one wave, and return in one wave after their refusals.
+func TestNodeRecoversFromABurstThatReachesItsDeadline(t *testing.T) {
+	const clientCount, capacity, end = 300, 40, 40 * time.Second
+	runModel(t, "clients without backoff", func(t *testing.T, m *loadModel, reads *admissionController) {
+		serve := func() {
+			// The requests share the CPU equally with those that arrive at about the same time.
+			const arrivalTime = 100 * time.Millisecond
+			time.Sleep(arrivalTime)
+			time.Sleep(min(time.Duration(reads.window.load.Load())*time.Second/capacity, requestDeadline-arrivalTime) + rand.N(sampleInterval*2))
+		}
+		for range clientCount {
+			m.startClosedLoop(modelRequest{controller: reads, serve: serve}, 1, end)
+		}
+		served, _ := m.collectLatencies(func(outcome requestOutcome) bool { return outcome.arrival > 10*time.Second })
+		require.NotEmpty(t, served)
+		require.Less(t, slices.Max(served), requestDeadline)
 	})
 }
 

@@ -88,6 +88,9 @@ func (c *call) respondError(err error) {
 	if status >= http.StatusInternalServerError && status != http.StatusNotImplemented {
 		c.logFailure(err)
 	}
+	if status == http.StatusServiceUnavailable {
+		c.delayRefusal()
+	}
 	if c.operation.isSTS {
 		c.respondSTSError(status, classified)
 		return

@@ -19,8 +19,8 @@ const (
 	// In the time of one request, the limit follows limitGain of the error in the latency, and of maxLatencyError at most.
 	limitGain       = 0.5
 	maxLatencyError = 0.5
-	// enforcementTime is how long a window stays enforced after its last refusal.
-	enforcementTime = 2 * time.Second
+	// enforcementTime is how long a window stays enforced after its last refusal. The refused clients return within it.
+	enforcementTime = maxRefusalDelay + time.Second
 )
 
 // loadWindow limits the cost of the requests in progress while they are persistently slow, to what keeps their latency at its
@@ -53,6 +53,7 @@ type latencySample struct {
 	latencyRatio       float64
 	// startLoad is the window's load at startedAt.
 	cost, startLoad int64
+	hasFailed       bool
 }
 
 func (w *loadWindow) isEnforced(now time.Time) bool { return now.Before(w.enforcedUntil) }
@@ -76,8 +77,9 @@ func (w *loadWindow) addSample(sample latencySample) {
 	switch {
 	case !w.isEnforced(sample.endedAt):
 		w.detectOverload(sample)
-	case sample.startedAt.After(w.enforcedAt):
-		// The latency of an earlier request says nothing about the limit.
+	case !sample.startedAt.After(w.enforcedAt), sample.latencyRatio < 1 && float64(2*sample.startLoad) < w.limit:
+		// An earlier request says nothing about the limit, nor does a fast one far below it.
+	default:
 		latencyError := min(max(1/sample.latencyRatio-1, -maxLatencyError), maxLatencyError)
 		step := min(float64(sample.cost), w.limit) * limitGain * (latencyError + w.headroom/w.limit)
 		w.limit = max(w.limit+step, w.headroom)
@@ -105,7 +107,8 @@ func (w *loadWindow) detectOverload(sample latencySample) {
 	default:
 		w.slowIntervals++
 	}
-	if w.slowIntervals == slowIntervalCount {
+	// A stall that requests have failed in is no longer a short one, and their failures lower the load.
+	if w.slowIntervals == slowIntervalCount || w.slowIntervals > 0 && sample.hasFailed {
 		w.limit = interval.targetLoadSum/float64(interval.slowCount) + w.headroom
 		w.enforcedAt, w.enforcedUntil, w.slowIntervals = now, now.Add(enforcementTime), 0
 	}

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -10,9 +11,12 @@ import (
 // journal/decisions/overload.md has the measurements behind these values.
 const (
 	// A refusal costs a quarter to half as much as a served request, and a client may repeat its request at
-	// once. So refusals are delayed while there is more than one for requestsPerRefusal served requests.
+	// once. So refusals are delayed while there is more than one for requestsPerRefusal served requests, by up to usualRefusalDelay.
 	requestsPerRefusal = 4
-	maxRefusalDelay    = time.Second
+	usualRefusalDelay  = time.Second
+	// A node that serves almost nothing delays them further, down to maxRefusalsPerRequest, or they would take all of its CPU.
+	maxRefusalsPerRequest = 2
+	maxRefusalDelay       = 4 * time.Second
 )
 
 // overloadDetector is the state that the admission controllers of a server share. It is safe for concurrent use.
@@ -25,8 +29,11 @@ type overloadDetector struct {
 	busyUntil atomic.Int64
 
 	// servedRate counts only while the node is busy.
-	servedRate          flow.RateMeter
-	delayedRefusalCount atomic.Int64
+	servedRate flow.RateMeter
+
+	// mutex guards nextRefusalAt.
+	mutex         sync.Mutex
+	nextRefusalAt time.Time
 }
 
 func (d *overloadDetector) isAboveBusyLoad() bool {
@@ -45,12 +52,22 @@ func (d *overloadDetector) markBusy(now time.Time) {
 	d.busyUntil.Store(int64(now.Sub(d.origin) + enforcementTime))
 }
 
-// delayRefusal waits before the refusal of a request that arrived at arrival. By Little's law, the rate of refusals is the
-// number that wait divided by that time.
+// delayRefusal waits before a 503 for a request that arrived at arrival, if the node is busy.
 func (d *overloadDetector) delayRefusal(arrival time.Time) {
-	d.markBusy(arrival)
-	waitingCount := d.delayedRefusalCount.Add(1) - 1
-	defer d.delayedRefusalCount.Add(-1)
-	seconds := float64(waitingCount*requestsPerRefusal) / max(d.servedRate.AddEvents(0, arrival), 1)
-	time.Sleep(time.Until(arrival.Add(min(time.Duration(seconds*float64(time.Second)), maxRefusalDelay))))
+	now := time.Now()
+	if d.checkBusy(now) {
+		d.markBusy(now)
+		time.Sleep(d.scheduleRefusal(now) - now.Sub(arrival))
+	}
+}
+
+// scheduleRefusal returns the delay of a refusal.
+func (d *overloadDetector) scheduleRefusal(now time.Time) time.Duration {
+	serviceTime := time.Duration(float64(time.Second) / max(d.servedRate.AddEvents(0, now), 1))
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delay := max(d.nextRefusalAt.Sub(now), 0)
+	nextDelay := max(min(delay+serviceTime*requestsPerRefusal, usualRefusalDelay), delay+serviceTime/maxRefusalsPerRequest)
+	d.nextRefusalAt = now.Add(min(nextDelay, maxRefusalDelay))
+	return delay
 }

@@ -44,14 +44,25 @@ func (p *permit) suspend() {
 
 // release ends the admission. It may be called again. isServed is false after a failure of the cluster.
 func (p *permit) release(isServed bool) {
+	p.endLoad(isServed)
+	p.demand.release()
+	*p = permit{}
+}
+
+// refuse is release for a request that gets a 503, and waits for its turn among the refusals.
+func (p *permit) refuse() {
+	p.endLoad(false)
+	p.controller.overload.delayRefusal(p.request.arrival)
+	p.release(false)
+}
+
+func (p *permit) endLoad(isServed bool) {
 	// The requests that began an overload were admitted before the node was busy.
 	if !p.startedAt.IsZero() && (p.shard != nil || p.controller.overload.isAboveBusyLoad()) {
 		p.recordLatency(isServed, time.Now())
 	}
 	p.suspend()
 	p.reserveLoad.release()
-	p.demand.release()
-	*p = permit{}
 }
 
 func (p *permit) recordLatency(isServed bool, now time.Time) {
@@ -66,7 +77,7 @@ func (p *permit) recordLatency(isServed bool, now time.Time) {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	sample := latencySample{startedAt: p.startedAt, endedAt: now, latencyRatio: ratio, cost: cost, startLoad: p.nodeLoad}
+	sample := latencySample{startedAt: p.startedAt, endedAt: now, latencyRatio: ratio, cost: cost, startLoad: p.nodeLoad, hasFailed: !isServed}
 	a.window.addSample(sample)
 	shard := p.shard
 	if shard == nil {

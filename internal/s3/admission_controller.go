@@ -23,6 +23,10 @@ const (
 	ratioSampleCount = 2
 	// A faster request has waited for no other node, and shows nothing of the queues.
 	minSampledLatency = 100 * time.Microsecond
+	// A node's window is enforced once its load is maxBacklogTime of work, which is between a failover and the deadline
+	// of a request. Below that, the requests must be slow for nodeSlowTime: on a slow machine, a split of a shard takes several seconds.
+	maxBacklogTime = 2500 * time.Millisecond
+	nodeSlowTime   = 6 * time.Second
 	// The headroom of a node's window is busyLoad over nodeHeadroomDivisor.
 	nodeHeadroomDivisor = 8
 	shardHeadroom       = 1
@@ -32,7 +36,7 @@ var errShardOverloaded = newError("SlowDown", "The range of keys is overloaded; 
 
 // admissionController admits either the reads or the writes, through one loadWindow for the node and one for each shard
 // and access key.
-// Unless the node is busy, that costs two atomic additions each way.
+// Unless the node is busy, that costs only atomic operations.
 type admissionController struct {
 	targetLatency time.Duration
 	overload      *overloadDetector
@@ -41,6 +45,8 @@ type admissionController struct {
 	maxDemand int64
 	// reserveLoad is always full below its reserve, which admits requests beyond the limit of window.
 	reserveLoad limit
+	// servedCost counts from the origin of overload.
+	servedCost peakRate
 
 	// mutex guards the fields below.
 	mutex    sync.Mutex
@@ -84,7 +90,7 @@ func newAdmissionControllers(busyLoad int64) (readAdmission, writeAdmission *adm
 	overload.controllers = [2]*admissionController{readAdmission, writeAdmission}
 	for _, a := range overload.controllers {
 		a.overload, a.maxDemand, a.shards = overload, maxActiveRequests, map[topology.ShardID]*shardLoad{}
-		a.window.headroom = float64(busyLoad) / nodeHeadroomDivisor
+		a.window.headroom, a.window.minSlowTime = float64(busyLoad)/nodeHeadroomDivisor, nodeSlowTime
 		a.reserveLoad.used.Store(busyLoad - busyLoad/reserveDivisor)
 	}
 	return readAdmission, writeAdmission
@@ -98,6 +104,7 @@ func (a *admissionController) acquirePermit(request admissionRequest) (permit, e
 		return permit{}, errSlowDown
 	}
 	acquired := permit{controller: a, demand: demand, request: request}
+	a.servedCost.advance(request.arrival.Sub(a.overload.origin))
 	if a.overload.checkBusy(request.arrival) {
 		if err := a.checkWindows(&acquired, request.target.findShard()); err != nil {
 			return acquired, err
@@ -117,7 +124,7 @@ func (a *admissionController) checkWindows(acquired *permit, shardID topology.Sh
 	if window.checkFull(request.arrival) {
 		return errShardOverloaded
 	}
-	if shard.latencyRatio >= fastLatencyRatio && a.window.checkFull(request.arrival) {
+	if shard.latencyRatio >= fastLatencyRatio && a.checkNodeFullLocked(request.arrival) {
 		var isAcquired bool
 		acquired.reserveLoad, isAcquired = a.reserveLoad.tryAcquire(request.accessKeyID, request.cost, a.overload.busyLoad)
 		if !isAcquired {
@@ -126,6 +133,16 @@ func (a *admissionController) checkWindows(acquired *permit, shardID topology.Sh
 	}
 	acquired.shard, acquired.shardWindow = shard, window
 	return nil
+}
+
+// checkNodeFullLocked does not wait for slow requests to end: by then, those behind them could no longer meet their deadline.
+func (a *admissionController) checkNodeFullLocked(now time.Time) bool {
+	if load := a.window.load.Load(); load > a.overload.busyLoad && !a.window.isEnforced(now) {
+		if rate := a.servedCost.getRate(now.Sub(a.overload.origin)); float64(load) > rate*maxBacklogTime.Seconds() {
+			a.window.startEnforcement(rate*a.targetLatency.Seconds(), now)
+		}
+	}
+	return a.window.checkFull(now)
 }
 
 func (a *admissionController) openShardLocked(id topology.ShardID, now time.Time) *shardLoad {

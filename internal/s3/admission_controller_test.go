@@ -135,14 +135,14 @@ func newQueue(rate int) (serve func()) {
 
 func TestOverloadIsShedBeforeAnyDeadlineAndEnds(t *testing.T) {
 	const capacity, start, end = 500, 2 * time.Second, 15 * time.Second
-	for name, factor := range map[string]int{"twice": 2, "three times": 3} {
+	for name, factor := range map[string]int{"twice": 2, "three times": 3, "six times": 6} {
 		runModel(t, name, func(t *testing.T, m *loadModel, reads *admissionController) {
 			request := modelRequest{controller: reads, serve: newQueue(capacity)}
 			m.startOpenLoop(request, capacity/2, 0, end+5*time.Second)
 			m.startOpenLoop(request, factor*capacity-capacity/2, start, end)
 
 			served, refused := m.collectLatencies(selectAll)
-			require.Less(t, slices.Max(served), requestDeadline)
+			require.Less(t, slices.Max(served), requestDeadline*3/4)
 			require.LessOrEqual(t, slices.Max(refused), maxRefusalDelay)
 			if factor == 2 {
 				require.Less(t, slices.Max(refused), usualRefusalDelay*11/10)
@@ -219,6 +219,17 @@ func TestNothingIsRefusedWithoutOverload(t *testing.T) {
 		_, refused := m.collectLatencies(selectAll)
 		require.Empty(t, refused)
 	})
+	runModel(t, "five times the usual latency for 4 s", func(t *testing.T, m *loadModel, reads *admissionController) {
+		serve := func() {
+			if elapsed := time.Since(m.start); elapsed > 3*time.Second && elapsed < 7*time.Second {
+				time.Sleep(600 * time.Millisecond)
+			}
+			time.Sleep(150 * time.Millisecond)
+		}
+		m.startOpenLoop(modelRequest{controller: reads, serve: serve}, rate, 0, end)
+		_, refused := m.collectLatencies(selectAll)
+		require.Empty(t, refused)
+	})
 	runModel(t, "few slow requests", func(t *testing.T, m *loadModel, reads *admissionController) {
 		m.startClosedLoop(modelRequest{controller: reads, serve: newQueue(20)}, testBusyLoad, end)
 		_, refused := m.collectLatencies(selectAll)
@@ -287,23 +298,16 @@ func TestNodeWithTooLittleCPUAdmitsWhatItServes(t *testing.T) {
 	})
 }
 
-// The clients' requests fail in one wave, and return in one wave after their refusals.
-func TestNodeRecoversFromABurstThatReachesItsDeadline(t *testing.T) {
-	const clientCount, capacity, end = 300, 40, 40 * time.Second
-	runModel(t, "clients without backoff", func(t *testing.T, m *loadModel, reads *admissionController) {
-		serve := func() {
-			// The requests share the CPU equally with those that arrive at about the same time.
-			const arrivalTime = 100 * time.Millisecond
-			time.Sleep(arrivalTime)
-			time.Sleep(min(time.Duration(reads.window.load.Load())*time.Second/capacity, requestDeadline-arrivalTime) + rand.N(sampleInterval*2))
-		}
-		for range clientCount {
-			m.startClosedLoop(modelRequest{controller: reads, serve: serve}, 1, end)
-		}
-		served, _ := m.collectLatencies(func(outcome requestOutcome) bool { return outcome.arrival > 10*time.Second })
-		require.NotEmpty(t, served)
-		require.Less(t, slices.Max(served), requestDeadline)
-	})
+func TestLimitBeginsWithTheFirstFailuresAndOutlastsTheRefusals(t *testing.T) {
+	t.Parallel()
+	start := time.Now()
+	window := loadWindow{headroom: 1}
+	for _, elapsed := range []time.Duration{0, sampleInterval} {
+		window.addSample(latencySample{endedAt: start.Add(elapsed), latencyRatio: 10, cost: 1, startLoad: 100, hasFailed: true})
+	}
+	window.load.Store(100)
+	require.True(t, window.checkFull(start.Add(time.Second)))
+	require.True(t, window.checkFull(start.Add(time.Second+maxRefusalDelay)))
 }
 
 func TestCostlyRequestsOfOneAccessKeyDoNotKeepOthersOut(t *testing.T) {

@@ -117,7 +117,11 @@ func (c *call) respondError(err error) {
 }
 
 func (c *call) logFailure(err error) {
-	if c.server.errorLogLimiter.Allow() {
+	limiter := c.server.errorLogLimiter
+	if errors.Is(err, errSlowDown) {
+		limiter = c.server.slowDownLogLimiter
+	}
+	if limiter.Allow() {
 		c.server.config.Logger.Warn("S3 request failed", "request_id", string(c.requestID[:]),
 			"operation", c.operation.name, "bucket", c.bucket, "key", c.key, "error", err)
 	}

@@ -30,13 +30,16 @@ type loadWindow struct {
 	// headroom is the load that is allowed to queue beyond the target. It bounds the limit from below, and makes
 	// the nodes that share a bottleneck converge to equal shares.
 	headroom float64
+	// minSlowTime is how long the slow intervals must have lasted.
+	minSlowTime time.Duration
 
 	limit                     float64
 	enforcedAt, enforcedUntil time.Time
 
 	interval latencyInterval
-	// slowIntervals counts the slow intervals in a row, at the end of whose first the load was referenceLoad.
+	// slowIntervals counts the slow intervals in a row, whose first ended at slowSince, with referenceLoad.
 	slowIntervals int
+	slowSince     time.Time
 	referenceLoad int64
 }
 
@@ -57,6 +60,11 @@ type latencySample struct {
 }
 
 func (w *loadWindow) isEnforced(now time.Time) bool { return now.Before(w.enforcedUntil) }
+
+func (w *loadWindow) startEnforcement(targetLoad float64, now time.Time) {
+	w.limit = targetLoad + w.headroom
+	w.enforcedAt, w.enforcedUntil, w.slowIntervals = now, now.Add(enforcementTime), 0
+}
 
 // checkFull reports whether a request must be refused, and then prolongs the enforcement.
 func (w *loadWindow) checkFull(now time.Time) bool {
@@ -103,14 +111,14 @@ func (w *loadWindow) detectOverload(sample latencySample) {
 	case 2*interval.slowCount <= interval.sampleCount:
 		w.slowIntervals = 0
 	case w.slowIntervals == 0 || float64(load) < drainingLoadShare*float64(w.referenceLoad):
-		w.slowIntervals, w.referenceLoad = 1, load
+		w.slowIntervals, w.slowSince, w.referenceLoad = 1, now, load
 	default:
 		w.slowIntervals++
 	}
+	isPersistent := w.slowIntervals >= slowIntervalCount && now.Sub(w.slowSince) >= w.minSlowTime
 	// A stall that requests have failed in is no longer a short one, and their failures lower the load.
-	if w.slowIntervals == slowIntervalCount || w.slowIntervals > 0 && sample.hasFailed {
-		w.limit = interval.targetLoadSum/float64(interval.slowCount) + w.headroom
-		w.enforcedAt, w.enforcedUntil, w.slowIntervals = now, now.Add(enforcementTime), 0
+	if isPersistent || w.slowIntervals > 0 && sample.hasFailed {
+		w.startEnforcement(interval.targetLoadSum/float64(interval.slowCount), now)
 	}
 	*interval = latencyInterval{start: now}
 }

@@ -57,6 +57,9 @@ func (p *permit) refuse() {
 }
 
 func (p *permit) endLoad(isServed bool) {
+	if isServed && !p.startedAt.IsZero() {
+		p.controller.servedCost.count.Add(p.request.cost)
+	}
 	// The requests that began an overload were admitted before the node was busy.
 	if !p.startedAt.IsZero() && (p.shard != nil || p.controller.overload.isAboveBusyLoad()) {
 		p.recordLatency(isServed, time.Now())

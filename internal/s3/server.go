@@ -84,8 +84,8 @@ type Server struct {
 	calls         sync.Pool
 	// lastRequestID starts at a random value, so that IDs differ between nodes and restarts.
 	lastRequestID atomic.Uint64
-	// errorLogLimiter keeps an outage from writing one log line per request.
-	errorLogLimiter *rate.Limiter
+	// errorLogLimiter keeps an outage from writing one log line per request. SlowDown has its own, or it would hide the other errors.
+	errorLogLimiter, slowDownLogLimiter *rate.Limiter
 	// copyContext ends with Shutdown's. Copies need it, since closing their connection does not stop them.
 	copyContext  context.Context
 	cancelCopies context.CancelFunc
@@ -100,6 +100,7 @@ func NewServer(config Config) *Server {
 		config.Domains[index] = normalizeHost(domain)
 	}
 	s := &Server{config: config, metrics: newMetrics(config.Registerer), errorLogLimiter: rate.NewLimiter(5, 20)}
+	s.slowDownLogLimiter = rate.NewLimiter(1, 20)
 	s.verifier, s.policies = sigv4.NewVerifier(), newPolicyCache()
 	s.copyContext, s.cancelCopies = context.WithCancel(context.Background())
 	s.readAdmission, s.writeAdmission = newAdmissionControllers(busyLoadPerThread * int64(runtime.GOMAXPROCS(0)))

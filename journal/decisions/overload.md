@@ -174,6 +174,34 @@ Nine nodes on three cores and the generator on one, disks in memory, on a machin
 
 No run had an election. The answers are slower than with the slots, which parked the refused connections for 4 s. The times include the wait for the generator's one saturated core.
 
+### On one core
+
+The scenario of [too little CPU](../bugs/overload-with-too-little-cpu.md), from its first second: nine nodes on one core, `--mix 1:1:0`, 18,000 connections that all start at once. The first windows **never recovered**,
+and served nothing for 18 s, where the slots served requests without `ServiceUnavailable` from the 12th second. There were three causes.
+
+| Cause | Change |
+|---|---|
+| The delay of a refusal followed the number that were waiting, by Little's law. That stays at 0 unless two overlap, and on one core none did. | Refusals take turns in a schedule |
+| The quick failures of a shard in an outage were not delayed, and 9,000 a second of them took the core | Every 503 of an admitted request takes its turn |
+| The failures lowered the load, which looked like a shrinking backlog. A limit then ended 2 s after its last refusal, before the delayed clients returned all at once. | Failures start a limit at once, and it lasts 5 s |
+
+Two runs then had their last `ServiceUnavailable` in the 10th and the 19th second, and served 1,700 and 3,300 requests a second in the last three. Beside them, the slots had their last in the 20th, and served 1,300.
+
+### On 120 machines
+
+One run of the first windows, with 360,000 connections and a new partition. Only writes were refused.
+
+| Offered | Served | `SlowDown` | `ServiceUnavailable` | GET p99 in ms |
+|---|---|---|---|---|
+| 120,000/s | 120,300 | 0 | 0 | 146 |
+| 445,000/s, at once | 446,000 | **417**, from three slow machines | 0 | 557 |
+| 1,000,000/s for 20 s | 909,400 | 593,697 | **760**, all in the 5th to 9th second | 1,573 for all types, from the sending |
+| 120,000/s, from its 10th second | 120,200 | 0 | 0 | 97 |
+
+The one trigger was both too early and too late. While the partition split, PUTs on slow machines took over a second for a few seconds, and recovered. In the overload, the backlog was already too long when four intervals
+of slow PUTs had ended. The latency does not tell these apart, but the backlog does: the load divided by the rate of service is the wait of the next request.
+So the node's limit now begins as soon as that exceeds 2.5 s, and by the latency alone only after 6 s. The rate is the highest of the last five seconds, which a stall does not lower.
+
 ### Limits of the windows
 
 - A burst that arrives before any request has ended is admitted whole, up to 16,384 requests. If it is more than 4.5 s of work, the rest reaches its deadline.

@@ -248,6 +248,10 @@ func (g *group) updateFloor() {
 	if basis == basisNone || recovery.isComplete && comparePositions(floor, recovery.floor) > 0 || !g.areRivalsExcluded() {
 		return
 	}
+	// The replica could never vote, but once recovered it would count as a rival of the shard that has absorbed it.
+	if !recovery.isComplete && floor == unreachablePosition && !g.state.IsFrozen {
+		return
+	}
 	// Forgetting the log of a voter that has fallen silent starts a new history, as a timeout of the first floor does.
 	isLogForgotten := basis == basisTimeout && floor != recovery.floor && g.isLeaderless() && !failpoint.IsEnabled("floor-falls-without-term-gap")
 	recovery.floor, recovery.isProvisional = floor, basis == basisTimeout && recovery.verified == position{}

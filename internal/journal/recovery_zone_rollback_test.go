@@ -276,6 +276,26 @@ func TestRolledBackZoneThatForgotAMergeLosesNoWrite(t *testing.T) {
 	})
 }
 
+// The replicas of the absorbed shard have their answers before the holders of the merge send their first poll.
+func TestHoldersOfAMergeThatAZoneForgotRecoverIfTheyStartLast(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		time.Sleep(time.Second)
+		require.NoError(t, c.getLeaderReplica(1).Split(t.Context(), []byte("m"), 2))
+		c.put(2, "right", "version 1")
+		c.commitOnlyOnZoneB(func() {
+			require.NoError(t, c.getLeaderReplica(2).Merge(t.Context(), journal.MaxMergeBytes))
+			time.Sleep(time.Second)
+			c.put(1, "right", "version 2")
+		})
+		c.crashZones("b")
+		c.restartZones("ac")
+		time.Sleep(2 * recoveryWait)
+		c.restartZones("b")
+		c.requireValue(1, "right", "version 2")
+		c.requireConvergence(1)
+	})
+}
+
 func TestRestartOfAllNodesWithAZoneDownRecoversUnattended(t *testing.T) {
 	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
 		c.moveLeaderToNode(1, c.Nodes[1])

@@ -159,6 +159,25 @@ func TestNodeWithLessStolenCPUStoresTheBody(t *testing.T) {
 	})
 }
 
+func TestStarvedGatewaysKeepForwardingWhenEveryCallIsSlow(t *testing.T) {
+	runWithForwarding(t, func(f *forwardingFixture) {
+		f.setStolenPercents(50, 0)
+		for _, node := range f.cluster.Nodes {
+			f.cluster.Network.SetConditions(f.writerHost, node.Name, rpc.Conditions{Delay: 30 * time.Millisecond})
+		}
+		for _, starved := range f.gateways {
+			f.cluster.Network.SetConditions(f.leader.Name, starved.host.Name, rpc.Conditions{Delay: 300 * time.Millisecond})
+		}
+		for round := range 3 {
+			f.putFromAllGateways(fmt.Sprint("warm-up", round), 200)
+		}
+		const count = 100
+		earlierFrames := f.getLeaderCounter("written_frames")
+		f.putFromAllGateways("key", count)
+		require.GreaterOrEqual(f, f.getLeaderCounter("written_frames"), earlierFrames+count)
+	})
+}
+
 func TestStarvedGatewayForwardsFewBodiesToALeaderThatRefusesThem(t *testing.T) {
 	runWithForwarding(t, func(f *forwardingFixture) {
 		f.setStolenPercents(50, 0)

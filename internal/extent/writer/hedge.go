@@ -10,7 +10,9 @@ import (
 const (
 	// silentLateDelay is the least that applies while no replica has answered, when overload is as likely as a failure.
 	silentLateDelay = time.Second
-	lateMeanFactor  = 3
+	// maxSilentLateDelay leaves a small write time for a second attempt.
+	maxSilentLateDelay = 3 * time.Second
+	lateMeanFactor     = 3
 
 	// An early hedge needs the latencies of minHedgeSamples attempts, and responses from minHedgeResponses replicas.
 	// With fewer responses, the delay is more likely the writer's own.
@@ -73,7 +75,8 @@ func (p *hedgePolicy) getLateDelay(r *responses, earlierCount int, isAwaited boo
 		// A saturated link delays all replicas, and each further attempt delays them more.
 		return max(silentLateDelay, 2*p.lastLatency) << min(earlierCount, 3)
 	} else if len(r.latencies) == 0 {
-		return max(silentLateDelay, p.profile.maxLateDelay)
+		// A writer that lacks CPU time gets all responses late, and a further attempt would double its transfers.
+		return max(silentLateDelay, p.profile.maxLateDelay, min(4*p.lastLatency, maxSilentLateDelay))
 	} else if !isAwaited {
 		return max(p.profile.maxLateDelay, 4*r.getLastLatency())
 	}

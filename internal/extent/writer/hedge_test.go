@@ -129,3 +129,17 @@ func TestLargeAppendsAreNotRepeatedWhileEveryReplicaIsEquallySlow(t *testing.T) 
 		require.Less(t, writeAndCountFailovers()-initialCount, float64(writeCount/2), "a fixed delay repeats each write twice")
 	})
 }
+
+func TestSmallAppendsAreNotRepeatedWhileTheWriterGetsEveryResponseLate(t *testing.T) {
+	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		registry := prometheus.NewRegistry()
+		gateway.StartWriter(writer.Config{Registerer: registry})
+		for _, delay := range []time.Duration{200 * time.Millisecond, 600 * time.Millisecond, 1200 * time.Millisecond, 1800 * time.Millisecond} {
+			for id := range topology.DiskID(18) {
+				cluster.GetDisk(id + 1).SetDelay(delay / 2) // For the write, and again for the sync.
+			}
+			gateway.Write(5000)
+		}
+		require.Zero(t, getCounter(t, registry, "write_failovers"))
+	})
+}

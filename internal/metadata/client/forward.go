@@ -55,7 +55,7 @@ func (c *Client) ShouldForwardBody(bucket *metadata.Bucket, key string, size int
 	}
 	leader := c.router.Find(keys.EncodeObject(bucket.Id, key))
 	state := getRouteState(leader.Route)
-	shareDifference := c.view.GetStolenCPUShare(c.view.SelfID()) - c.view.GetStolenCPUShare(leader.Node)
+	shareDifference := c.getStolenShareDifference(leader)
 	switch {
 	case leader.IsForwarded(), shareDifference <= -minStolenShareDifference:
 		return false
@@ -63,6 +63,19 @@ func (c *Client) ShouldForwardBody(bucket *metadata.Bucket, key string, size int
 		return true
 	}
 	return c.smallWriteLatency.Get() <= maxMeanWriteLatency && float64(state.leaderWriteRate.Load()) >= minRateRatio*ownRate
+}
+
+// getStolenShareDifference is positive if the gateway loses more of its CPU time than leader does.
+func (c *Client) getStolenShareDifference(leader *routing.Leader) float64 {
+	return c.view.GetStolenCPUShare(c.view.SelfID()) - c.view.GetStolenCPUShare(leader.Node)
+}
+
+// getForwardTimeout allows for the delays of a gateway that lacks CPU time, which do not show that leader has failed.
+func (c *Client) getForwardTimeout(leader *routing.Leader) time.Duration {
+	if c.getStolenShareDifference(leader) < minStolenShareDifference {
+		return forwardTimeout
+	}
+	return forwardTimeout + 2*c.smallWriteLatency.Get()
 }
 
 func (s *routeState) setInvitation(leaderWriteRate uint32, acceptsBodies bool) {
@@ -113,7 +126,7 @@ func (c *Client) forwardBody(ctx context.Context, leader *routing.Leader, w *wri
 		storedTime int64
 	}
 	results, outcome := make(chan result, 1), result{status: metadata.Status_STATUS_OUTCOME_UNKNOWN}
-	timer := time.NewTimer(forwardTimeout)
+	timer := time.NewTimer(c.getForwardTimeout(leader))
 	defer timer.Stop()
 	leader.Route.BeginCall()
 	metadata.BodyCommitMethod.Go(c.transport, leader.GetAddress(), request, routing.AttemptTimeout, func(response *metadata.CommitResponse, err error) {

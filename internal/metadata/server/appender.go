@@ -27,10 +27,10 @@ const (
 	// rate, the appends of a leader on a virtual machine fell behind.
 	maxInvitedByteRate = 6 << 20
 	// It pauses its invitations if bodies wait longer than maxMeanAppendLatency for their appends, and refuses new ones
-	// at once while one has waited for maxBacklogAge.
-	maxMeanAppendLatency = 30 * time.Millisecond
-	maxBacklogAge        = 50 * time.Millisecond
-	maxPendingBodies     = 1024
+	// at once while one has waited twice as long as recent ones did, within minBacklogAge and maxBacklogAge.
+	maxMeanAppendLatency         = 30 * time.Millisecond
+	minBacklogAge, maxBacklogAge = 50 * time.Millisecond, 150 * time.Millisecond
+	maxPendingBodies             = 1024
 )
 
 // pauseBackoff is the time without invitations after appends have failed or were slow. It grows while that recurs
@@ -47,6 +47,8 @@ type bodyAppender struct {
 	pausedUntil atomic.Pointer[time.Time]
 	// awaitedBody is the oldest body that is not durable, or nil.
 	awaitedBody atomic.Pointer[pendingBody]
+	// recentLatency is the time from the arrival of a body until it was durable. Unlike meanAppendLatency, a pause does not reset it.
+	recentLatency flow.MovingMean
 	// lastPause and meanAppendLatency belong to run.
 	lastPause, meanAppendLatency time.Duration
 
@@ -153,7 +155,8 @@ func (a *bodyAppender) serveBodyCommit(_ rpc.Peer, request *metadata.BodyCommitR
 func (a *bodyAppender) tryStartWrite(body *pendingBody, owner extent.Owner, data []byte) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if oldest := a.awaitedBody.Load(); a.isClosed || len(a.pending) == cap(a.pending) || oldest != nil && body.arrivedAt.Sub(oldest.arrivedAt) > maxBacklogAge {
+	oldest, ageLimit := a.awaitedBody.Load(), min(max(2*a.recentLatency.Get(), minBacklogAge), maxBacklogAge)
+	if a.isClosed || len(a.pending) == cap(a.pending) || oldest != nil && body.arrivedAt.Sub(oldest.arrivedAt) > ageLimit {
 		return false
 	}
 	if body.write = a.config.Writer.TryStartSmallWrite(owner, data); body.write != nil {
@@ -204,8 +207,10 @@ func (a *bodyAppender) waitForAppend(body *pendingBody) bool {
 	}
 	if body.written = written; err != nil {
 		a.refuseBody(body)
+		return false
 	}
-	return err == nil
+	a.recentLatency.AddSample(time.Since(body.arrivedAt), 16)
+	return true
 }
 
 func (a *bodyAppender) pauseInvitations() {

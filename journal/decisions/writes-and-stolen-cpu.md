@@ -34,6 +34,28 @@ Each node now reports its stolen share of CPU time, and the writer uses it in tw
 
 `CommitResponse.accepts_bodies` needs no feature gate: a leader of 0.4 never sets it, and a gateway of 0.4 ignores it.
 
+## On 120 machines
+
+One run (`99378d29`), on other machines than the first, and with changes of leaders and of the transport too. So it does not show this change's own gain.
+
+| 120,000 requests/s | Before | After |
+|---|---|---|
+| PUT p99 at the clients; GET p99, ms | 197; 107 | 169; 112 |
+| Slowest 1% in the traced gateways, ms | 248 | 98 |
+| Of that: own append, fifth copy, commit, forwarded body | 114, 58, 50, 14 | 10, 5, 17, 63 |
+
+Only a few gateways are traced, and the starved ones may be missing from the second sample. The limit of 94 ms is still missed. The gateway that had lost 3 cores had a GET p99 of 1,366 ms, and the median one 52.
+
+**At 445,000/s the first version failed the gateways that needed it most.** Leaders refused 38 to 52% of the forwarded bodies, probably because a normal append there takes longer than their backlog limit of 50 ms.
+And one machine lost 3.0 to 3.5 of its 4 cores for 20 s. A bare echo from it took 556 ms at the median, and 74 requests of that step got a 503. That was the machine: its lookups timed out too.
+But two fixed timeouts of the writer add load in that state. The log shows forwarded bodies that had timed out and were stored again. That silent appends were also repeated is an inference.
+
+| Fixed value | Now | Test |
+|---|---|---|
+| A leader refuses behind a body that has waited 50 ms | Twice the recent latency, 50 to 150 ms | `TestStarvedGatewaysKeepForwardingWhenEveryCallIsSlow` |
+| A gateway stores a forwarded body after 300 ms | A starved one adds twice the mean latency of its PUTs, at most 1.2 s. It notices a silent leader as much later, unless an election tells it | The same |
+| An append without any response is repeated after 1 s | After four times the last latency, 1 to 3 s | `TestSmallAppendsAreNotRepeatedWhileTheWriterGetsEveryResponseLate` |
+
 ## In the model
 
     go test ./internal/extent/writer -run 'LatencyModel/stolen/83' -v -model-duration 180s -model-zone-size 10 -model-seed 1

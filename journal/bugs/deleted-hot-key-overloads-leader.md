@@ -8,6 +8,9 @@ instead of 14. In two of four longer runs, about 40% of the GETs got 503. It end
 **Cause.** From the code, without a profile: to report the delete marker, each 404 makes its own `ReadVersion` call, which is neither cached nor shared. `findNewestVersion` first reads
 the deleted row of the main table, and Pebble then steps over every earlier write of that key in the memtable. [An earlier fix](repeated-delete-stalls-shard.md) removed that cost only from the apply.
 
-**Status.** Open. Reading the marker's row first would avoid the deleted row. Returning the marker in the cached lookup would let readers share one call.
+**Fix.** The query reads the main table last. A key has either a row there or a current marker, so the answer is the same. Each 404 still makes its own call,
+and a key whose every version was deleted by ID still has its deleted row read.
 
-**Test.** `TestKnownIssueEachReadOfADeleteMarkerVisitsTheDeletedRow` counts the reads of the deleted row. It does not count the gateway's calls, so a fix that only shares them must replace it.
+**Cost.** One more point read for a current version, which a gateway rarely asks for in this way.
+
+**Test.** `TestReadOfADeleteMarkerDoesNotVisitTheDeletedRow`.

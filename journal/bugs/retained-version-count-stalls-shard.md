@@ -8,7 +8,9 @@ for the remaining 30 s, and in a longer run for 130 s. GETs succeeded, and the s
 **Cause.** From the code, without a profile: for each command, `isRemovableByRule` counts the newer versions with a new iterator from the start of the key's rows.
 That steps over the Pebble tombstone of every deleted newer version, so an entry of 250 commands takes 37 million steps on every voter. The apply starts no compaction.
 
-**Status.** Open. The command could name the retained versions that the sweep saw, for point lookups. Or the count could start at the newest version's sequence number,
-as `promoteNextVersion` does, and be reused within an entry.
+**Fix.** The commands of one entry that expire versions of one key share one count, until any other command intervenes. The results are the same, so it needs no protocol version.
+Starting the count at the newest version would have helped only if no newer version outlived the deleted ones.
 
-**Test.** `TestKnownIssueEachExpiryVisitsTheDeletedNewerVersions`: 20 commands make 2,000 visits to 100 deleted rows. It models Pebble's tombstones over an in-memory shard.
+**Cost.** None. An entry still steps over the deleted rows once.
+
+**Tests.** `TestEntryOfExpiriesVisitsTheDeletedNewerVersionsOnce`, which models Pebble's tombstones over an in-memory shard, and `TestExpiryCountsTheRetainedVersionsAgainAfterAnyChangeOfThem`.

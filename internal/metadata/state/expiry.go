@@ -21,33 +21,49 @@ func (s *Machine) expireVersion(batch journal.Batch, command *metadata.Command) 
 	if version == nil || isReplaced && !failpoint.IsEnabled("expire-changed-version") {
 		return metadata.Status_STATUS_OBJECT_REPLACED, nil
 	}
-	if isRemovable, err := isRemovableByRule(batch, command, version); err != nil || !isRemovable {
+	if isRemovable, err := s.isRemovableByRule(batch, command, version); err != nil || !isRemovable {
 		return metadata.Status_STATUS_PRECONDITION_FAILED, err
 	}
 	return metadata.Status_STATUS_OK, s.removeVersion(batch, command, version)
 }
 
-func isRemovableByRule(reader journal.Reader, command *metadata.Command, version *metadata.Object) (bool, error) {
-	noncurrent := keys.Span{Start: keys.GetSuccessor(keys.EncodeCurrentMarker(command.Key)), End: keys.GetRowSpan(command.Key).End}
-	if version.IsLatest() {
-		olderCount, err := countVersionRows(reader, noncurrent, 1)
-		return version.IsDeleteMarker && (olderCount == 0 || failpoint.IsEnabled("expire-marker-over-versions")), err
-	}
-	noncurrent.End = keys.EncodeVersion(command.Key, version.VersionSequence)
-	newerCount, err := countVersionRows(reader, noncurrent, command.RetainedCount)
-	return newerCount == command.RetainedCount || failpoint.IsEnabled("expire-retained-version"), err
+// retainedVersions has the result of the last count of a key's newest noncurrent versions, which steps over every deleted row among
+// them. It is valid only in a run of commands that expire older versions of that key.
+type retainedVersions struct {
+	count uint32
+	// olderRows follows the rows that were counted.
+	olderRows keys.Span
 }
 
-// countVersionRows stops at limit.
-func countVersionRows(reader journal.Reader, span keys.Span, limit uint32) (count uint32, err error) {
-	if limit == 0 {
-		return 0, nil
+func (s *Machine) isRemovableByRule(reader journal.Reader, command *metadata.Command, version *metadata.Object) (bool, error) {
+	rowKey, retained := keys.EncodeVersion(command.Key, version.VersionSequence), s.retained
+	if retained != nil && !version.IsLatest() && retained.count == command.RetainedCount && retained.olderRows.Contains(rowKey) {
+		return true, nil
 	}
-	err = scanRows(reader, metadata.VersionTable, span, func(_, _ []byte) error {
-		if count++; count == limit {
+	s.retained = nil
+	noncurrent := keys.Span{Start: keys.GetSuccessor(keys.EncodeCurrentMarker(command.Key)), End: keys.GetRowSpan(command.Key).End}
+	if version.IsLatest() {
+		olderRow, err := findVersionRow(reader, noncurrent, 1)
+		return version.IsDeleteMarker && (olderRow == nil || failpoint.IsEnabled("expire-marker-over-versions")), err
+	}
+	if command.RetainedCount == 0 {
+		return true, nil
+	}
+	lastRow, err := findVersionRow(reader, keys.Span{Start: noncurrent.Start, End: rowKey}, command.RetainedCount)
+	if lastRow != nil {
+		s.retained = &retainedVersions{command.RetainedCount, keys.Span{Start: keys.GetSuccessor(lastRow), End: noncurrent.End}}
+	}
+	return lastRow != nil || failpoint.IsEnabled("expire-retained-version"), err
+}
+
+// findVersionRow returns the key of the row in span with the given ordinal, from 1, or nil if there are fewer.
+func findVersionRow(reader journal.Reader, span keys.Span, ordinal uint32) (rowKey []byte, err error) {
+	err = scanRows(reader, metadata.VersionTable, span, func(key, _ []byte) error {
+		if ordinal--; ordinal == 0 {
+			rowKey = bytes.Clone(key)
 			return errStopScan
 		}
 		return nil
 	})
-	return count, err
+	return rowKey, err
 }

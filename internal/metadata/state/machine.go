@@ -34,6 +34,8 @@ type Machine struct {
 	versionedBuckets   versionedBucketSet
 	// copiedLayoutRows counts those of the current journal entry.
 	copiedLayoutRows int
+	// retained may be nil.
+	retained *retainedVersions
 	// storedTime is the time that storeVersion chose for the current command, or 0.
 	storedTime int64
 
@@ -113,7 +115,7 @@ func (s *Machine) Apply(batch journal.Batch, encoded []byte) (any, error) {
 	response := &metadata.CommitResponse{Statuses: make([]metadata.Status, len(commands.Commands))}
 	entry := s.sessions.Open(commands.SessionId, commands.SessionFloor, commands.Watermark)
 	batch = &absenceCachingBatch{batch, s.absentKeys}
-	s.copiedLayoutRows = 0
+	s.copiedLayoutRows, s.retained = 0, nil
 	command := &metadata.Command{}
 	for index, encodedCommand := range commands.Commands {
 		if err := command.Decode(encodedCommand); err != nil {
@@ -122,6 +124,9 @@ func (s *Machine) Apply(batch journal.Batch, encoded []byte) (any, error) {
 		operation, err := findOperation(command)
 		if err != nil {
 			return nil, err
+		}
+		if command.Operation != metadata.Operation_OPERATION_EXPIRE_VERSION {
+			s.retained = nil
 		}
 		status := &response.Statuses[index]
 		switch {

@@ -11,13 +11,8 @@ import (
 )
 
 // readVersion needs a snapshot.
-func readVersion(reader journal.Reader, request *metadata.ReadRequest) (_ *metadata.ReadResponse, err error) {
-	var version *metadata.Object
-	if len(request.VersionId) == 0 {
-		version, err = findNewestVersion(reader, request.Key)
-	} else {
-		version, err = findVersion(reader, request.Key, request.VersionId)
-	}
+func readVersion(reader journal.Reader, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
+	version, err := findRequestedVersion(reader, request.Key, request.VersionId)
 	if err != nil || version == nil {
 		return &metadata.ReadResponse{Status: metadata.Status_STATUS_NO_SUCH_KEY}, err
 	}
@@ -25,6 +20,24 @@ func readVersion(reader journal.Reader, request *metadata.ReadRequest) (_ *metad
 		return nil, err
 	}
 	return &metadata.ReadResponse{Value: metadata.EncodeRecord(version)}, nil
+}
+
+// findRequestedVersion is findVersion, or findNewestVersion for an empty versionID. It reads the main table last: a gateway asks
+// only if that has no such version, and a read of a deleted row steps over every earlier write of it in the memtable.
+func findRequestedVersion(reader journal.Reader, objectKey, versionID []byte) (*metadata.Object, error) {
+	if len(versionID) > 0 {
+		if version, err := findNoncurrentVersion(reader, objectKey, versionID); err != nil || version != nil {
+			return version, err
+		}
+	}
+	newest, err := findCurrentMarker(reader, objectKey)
+	if err == nil && newest == nil {
+		newest, err = getRecord[metadata.Object](reader, metadata.MainTable, objectKey)
+	}
+	if newest != nil && len(versionID) > 0 && !bytes.Equal(newest.GetVersionID(), versionID) {
+		return nil, err
+	}
+	return newest, err
 }
 
 // readVersionPage merges the main table and the version table of a snapshot. The position of a newest version is

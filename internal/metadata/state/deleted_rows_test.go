@@ -1,7 +1,6 @@
 package state
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/journal"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 )
@@ -57,7 +55,7 @@ func (c *tombstoneCounter) NewIterator(table journal.Table, lower, upper []byte)
 	return iterator, nil
 }
 
-func TestKnownIssueEachExpiryVisitsTheDeletedNewerVersions(t *testing.T) {
+func TestEntryOfExpiriesVisitsTheDeletedNewerVersionsOnce(t *testing.T) {
 	t.Parallel()
 	const deletedCount, expiredCount, retainedCount = 100, 20, 3
 	model := newVersionModel(t, 1)
@@ -72,28 +70,58 @@ func TestKnownIssueEachExpiryVisitsTheDeletedNewerVersions(t *testing.T) {
 	})
 	require.Len(t, counter.deletedKeys, deletedCount)
 
-	entry := metadata.EncodeMessage(&metadata.CommandBatch{FormatVersion: metadata.FormatVersion, SessionId: 1, Watermark: model.lastSequence})
+	var commands []*metadata.Command
 	for _, expired := range model.versions["key"][1+retainedCount:] {
-		version := model.readVersion("key", expired.id)
-		model.lastSequence++
-		entry = metadata.AppendCommand(entry, &metadata.Command{
-			Operation: metadata.Operation_OPERATION_EXPIRE_VERSION, Key: encodeTestKey("key"), VersionId: expired.id,
-			RetainedCount: retainedCount, Conditions: &metadata.Conditions{WriteId: version.WriteId, Revision: version.Revision},
-			Sequence: model.lastSequence, ProtocolVersion: metadata.CommandVersion, Versioning: enabled, BucketGeneration: 2 * model.lastSequence,
-		})
+		commands = append(commands, model.newExpiry(expired.id, retainedCount))
 	}
-	result, err := model.state.Apply(counter, entry)
-	require.NoError(t, err)
-	require.Equal(t, slices.Repeat([]metadata.Status{metadata.Status_STATUS_OK}, expiredCount), result.(*metadata.CommitResponse).Statuses)
-	var violation error
-	if counter.visitCount > 2*deletedCount {
-		violation = fmt.Errorf("one entry of %d commands visited %d deleted rows %d times in all", expiredCount, deletedCount, counter.visitCount)
+	require.Equal(t, slices.Repeat([]metadata.Status{metadata.Status_STATUS_OK}, expiredCount), model.applyEntry(counter, commands...))
+	require.LessOrEqual(t, counter.visitCount, deletedCount)
+}
+
+func TestExpiryCountsTheRetainedVersionsAgainAfterAnyChangeOfThem(t *testing.T) {
+	t.Parallel()
+	const retainedCount = 2
+	for name, newRemoval := range map[string]func(*versionModel, []byte) *metadata.Command{
+		"rule without a count": func(m *versionModel, id []byte) *metadata.Command { return m.newExpiry(id, 0) },
+		"deletion": func(_ *versionModel, id []byte) *metadata.Command {
+			return &metadata.Command{Operation: metadata.Operation_OPERATION_DELETE_OBJECT, Key: encodeTestKey("key"), VersionId: id}
+		},
+	} {
+		model := newVersionModel(t, 1)
+		model.versioning = enabled
+		for range 1 + retainedCount + 2 {
+			model.put("key", 0, false)
+		}
+		versions := model.versions["key"]
+		actual := model.applyEntry(model.memoryShard,
+			model.newExpiry(versions[4].id, retainedCount), newRemoval(model, versions[1].id), model.newExpiry(versions[3].id, retainedCount))
+		require.Equal(t, []metadata.Status{metadata.Status_STATUS_OK, metadata.Status_STATUS_OK, metadata.Status_STATUS_PRECONDITION_FAILED}, actual, name)
 	}
-	knownissue.ExpectFailure(t, violation)
+}
+
+func (m *versionModel) newExpiry(id []byte, retainedCount uint32) *metadata.Command {
+	version := m.readVersion("key", id)
+	return &metadata.Command{
+		Operation: metadata.Operation_OPERATION_EXPIRE_VERSION, Key: encodeTestKey("key"), VersionId: id,
+		RetainedCount: retainedCount, Conditions: &metadata.Conditions{WriteId: version.WriteId, Revision: version.Revision},
+	}
+}
+
+func (m *versionModel) applyEntry(batch journal.Batch, commands ...*metadata.Command) []metadata.Status {
+	entry := metadata.EncodeMessage(&metadata.CommandBatch{FormatVersion: metadata.FormatVersion, SessionId: 1, Watermark: m.lastSequence})
+	for _, command := range commands {
+		m.lastSequence++
+		command.Sequence, command.BucketGeneration = m.lastSequence, 2*m.lastSequence
+		command.ProtocolVersion, command.Versioning = metadata.CommandVersion, enabled
+		entry = metadata.AppendCommand(entry, command)
+	}
+	result, err := m.state.Apply(batch, entry)
+	require.NoError(m.t, err)
+	return result.(*metadata.CommitResponse).Statuses
 }
 
 // Pebble steps over every earlier write of a key when it reads a deleted one. Each 404 in a versioned bucket makes this query.
-func TestKnownIssueEachReadOfADeleteMarkerVisitsTheDeletedRow(t *testing.T) {
+func TestReadOfADeleteMarkerDoesNotVisitTheDeletedRow(t *testing.T) {
 	t.Parallel()
 	const readCount = 20
 	model := newVersionModel(t, 1)
@@ -108,9 +136,5 @@ func TestKnownIssueEachReadOfADeleteMarkerVisitsTheDeletedRow(t *testing.T) {
 		require.NoError(t, metadata.DecodeRecord(response.Value, version))
 		require.True(t, version.IsDeleteMarker)
 	}
-	var violation error
-	if counter.visitCount > 1 {
-		violation = fmt.Errorf("%d reads of a delete marker visited the deleted row %d times", readCount, counter.visitCount)
-	}
-	knownissue.ExpectFailure(t, violation)
+	require.Zero(t, counter.visitCount)
 }

@@ -27,6 +27,8 @@ const (
 	// of a request. Below that, the requests must be slow for nodeSlowTime: on a slow machine, a split of a shard takes several seconds.
 	maxBacklogTime = 2500 * time.Millisecond
 	nodeSlowTime   = 6 * time.Second
+	// shardSlowTime is as long as it can be: at twice its capacity, a shard's backlog is then 3.5 s.
+	shardSlowTime = 1500 * time.Millisecond
 	// The headroom of a node's window is busyLoad over nodeHeadroomDivisor.
 	nodeHeadroomDivisor = 8
 	shardHeadroom       = 1
@@ -77,7 +79,7 @@ type shardFinder interface{ findShard() topology.ShardID }
 func (s *shardLoad) openWindow(accessKeyID string) *loadWindow {
 	window := s.windows[accessKeyID]
 	if window == nil {
-		window = &loadWindow{headroom: shardHeadroom}
+		window = &loadWindow{headroom: shardHeadroom, minSlowTime: shardSlowTime}
 		s.windows[accessKeyID] = window
 	}
 	return window

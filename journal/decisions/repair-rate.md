@@ -93,3 +93,5 @@ So the target is near what a FIFO link allows, given small transfers and a node 
 
 - A node times a few client requests in each interval, and learns of an overshoot a second late. The signal must come from the background transfers themselves, less the time that they wait at the source.
 - Transfers of 12 KiB need a read-ahead in bytes, not in windows. Five windows would cover 3 ms at 19 MB/s, which starves repair and encoding on slower disks and between distant zones. That case was not measured.
+
+Extents that lack copies later got [a guaranteed rate](guaranteed-repair-rate.md) beside this limit.

@@ -37,7 +37,7 @@ Rates are from 10 to 90% of the bytes, and repeats differ by about 3%.
 | No failed disk, 40 MB/s: 360 tasks for each leader, and 90 | 2.62 and 2.81 |
 | Not kept: 90 tasks for each leader with failed disks. That also cut the share of safer extents, while urgent ones ran, from 45 tasks to 11 | 2.16, against 2.41 |
 | No failed disk, extents of 1 MB, 45 MB/s | 2.99. Round trips to the table do not limit them, because they keep the 360 tasks |
-| 110 GB in the code 12+9, bytes received: the old limit, and the present code | 0.30 and 2.59 |
+| 110 GB in the code 12+9, bytes received: the old limit, and 54 MB/s | 0.30 and 2.59 |
 | Not kept: the same, with the fragments of nodes that lack CPU last | 2.08. Their share fell only from 7% to 4%, because a rebuild needs 12 of the 13 |
 
 By calculation, a table of 2 PB is scanned only every 15 minutes, and a scan queues at most 8,192 extents. So a leader now scans again when a truncated queue has run out. That was not measured.
@@ -62,6 +62,18 @@ One run of `99378d29`, which had only the guarantee of 40 MB/s. The median node'
 
 The rate was 2.0 to 2.6 GB/s for 12 s, and then fell for 25 s. I infer that the last copies were those of the nodes that lack CPU. The baseline includes some repair, so the script now takes it later.
 The mean node used 58% of its guarantee, from which the present one follows.
+
+The second run, of `32b899ac`, had all the kept steps of the table, and 54 MB/s. All keys were read back. It had no wrong answer, and its only errors were 11,049 lost connections.
+
+| Period | Repair, GB/s | GET, PUT and LIST p99, ms |
+|---|---|---|
+| All zones | 0 | 108, 211, 171 |
+| 12 to 24: without the zone | 0.001 | 121, 191, 155 |
+| 28 to 51: from 10 to 90% of 66.5 GB | **2.29** | 148, 242, 195: 1.22 to 1.27 times |
+
+**That misses 2.4 GB/s by 4%.** The rate was 2.7 to 3.9 GB/s for 10 s, and then fell steadily. A tenth of the nodes had yielded to between 12 and 31 MB/s. The repair had only about 900 copies, so most destinations
+were chosen in its first seconds, and I infer that the faster nodes ran out of work. A repair of hours would keep them busy, but none was measured.
+The mean node used 53% of its guarantee, and the p99 has room, so 60 MB/s is the next value to try. The model had predicted 3.09 GB/s, so it overstates the rate by about a third.
 
 ## What it costs
 

@@ -15,6 +15,8 @@ const (
 	MaximumBatchSize = 128
 	// maximumInFlightCount bounds the unanswered requests to one shard, apart from full ones.
 	maximumInFlightCount = 8
+	// maximumPacedInFlightCount replaces it while the transport combines requests, because each then has about one key.
+	maximumPacedInFlightCount = 32
 	// pipelineInterval is the least time between two requests while the first is unanswered. Over a
 	// short round trip it lets batches form, and over a long one it spares reads a second round trip.
 	pipelineInterval = 500 * time.Microsecond
@@ -99,6 +101,8 @@ type Queue[Record any] struct {
 	inFlightCount    int
 	lastSendTime     clock.Instant
 	isFlushScheduled bool
+	// isPaced is set from RecordPacedReply until RecordRoundTrip.
+	isPaced bool
 	// minRoundTrip is 0 before the first reply.
 	minRoundTrip, meanQueueingDelay time.Duration
 	// lastArrival is 0 before the first read. meanArrivalGap is a moving average of the time between two.
@@ -146,6 +150,7 @@ func (q *Queue[Record]) AddRenewal(now clock.Instant) Action[Record] {
 func (q *Queue[Record]) RecordRoundTrip(roundTrip time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.isPaced = false
 	if q.minRoundTrip == 0 || roundTrip < q.minRoundTrip {
 		q.minRoundTrip = max(1, roundTrip)
 	}
@@ -154,11 +159,11 @@ func (q *Queue[Record]) RecordRoundTrip(roundTrip time.Duration) {
 	flow.UpdateMean(&q.meanQueueingDelay, delay, 4)
 }
 
-// ResetQueueingDelay replaces RecordRoundTrip while the transport combines requests, so that no read waits for a batch twice.
-func (q *Queue[Record]) ResetQueueingDelay() {
+// RecordPacedReply replaces RecordRoundTrip while the transport combines requests, so that no read waits for a batch twice.
+func (q *Queue[Record]) RecordPacedReply() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.meanQueueingDelay = 0
+	q.isPaced, q.meanQueueingDelay = true, 0
 }
 
 // Finish records that a sent batch has ended.
@@ -195,7 +200,7 @@ func (q *Queue[Record]) decideLocked(now clock.Instant) Action[Record] {
 	var interval time.Duration
 	switch {
 	case len(batch.Validations) >= MaximumBatchSize:
-	case q.inFlightCount >= maximumInFlightCount:
+	case q.inFlightCount >= maximumPacedInFlightCount, q.inFlightCount >= maximumInFlightCount && !(q.isPaced && batch.isUrgent):
 		return Action[Record]{}
 	case !batch.isUrgent:
 		interval = HotKeyInterval << max(0, q.inFlightCount-1)

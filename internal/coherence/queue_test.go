@@ -128,3 +128,28 @@ func TestReadWaitsForABatchOnlyIfOtherReadsWouldJoinIt(t *testing.T) {
 	require.True(t, isHeld(queueingDelay/4))
 	require.False(t, isHeld(queueingDelay))
 }
+
+func TestPacedQueueHoldsNoReadUntilItsOwnLimitOfRequests(t *testing.T) {
+	var queue Queue[string]
+	now := queueStartTime
+	countSentRequests := func() (sentCount int) {
+		for {
+			now = now.Add(2 * pipelineInterval)
+			if queue.AddRenewal(now).Send == nil {
+				return sentCount
+			}
+			sentCount++
+		}
+	}
+	for _, roundTrip := range append([]time.Duration{1}, slices.Repeat([]time.Duration{maximumPipelineInterval}, 30)...) {
+		queue.RecordRoundTrip(roundTrip)
+	}
+	require.Equal(t, 1, countSentRequests())
+	queue.RecordPacedReply()
+	require.Equal(t, maximumPacedInFlightCount-1, countSentRequests())
+	queue.RecordRoundTrip(1)
+	for range maximumPacedInFlightCount - maximumInFlightCount {
+		require.Nil(t, queue.Finish(now).Send)
+	}
+	require.NotNil(t, queue.Finish(now).Send)
+}

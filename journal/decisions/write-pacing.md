@@ -17,7 +17,7 @@ No message is changed, dropped or reordered, so no protocol depends on it. [The 
 | When to pace | While the machine's CPU is 58 to 70% used or stolen. That includes the kernel's work on packets, which the process cannot see | A budget of writes a second: it fits one kind of hardware, and would pace the few leaders of 36 processes by 14 ms. The queueing delay of calls: it includes the peer's own interval, so it feeds on itself |
 | How long | In proportion to TCP's least round trip, which no waiting inflates | A fixed time: on loopback or in one rack it would be most of the latency |
 | Read rounds and Raft | A tenth of the interval, because a lookup and a commit contain such a round trip | The same interval: 25 ms more for each GET, for 12% fewer packets |
-| The gateway's own wait for a batch of lookups | Off on a paced link | Both: that wait follows the measured delay, which would include the pacing |
+| The gateway's own wait for a batch of lookups | Off on a paced link, where 32 requests may be in flight. With the usual 8, a shard of 18,000 reads a second was at that limit, and about 5% of all reads shared a request, so had waited | Both: that wait follows the measured delay, which would include the pacing |
 
 ## Measurements
 

@@ -123,7 +123,7 @@ func (b *lookupBatcher) send(batch *recordBatch) {
 			b.applyResponse(batch, request, response, now)
 			b.retryDelay.Store(0)
 			if b.transport.IsPacingWrites(address) {
-				b.queue.ResetQueueingDelay()
+				b.queue.RecordPacedReply()
 			} else {
 				b.queue.RecordRoundTrip(now.Sub(batch.SendTime))
 			}

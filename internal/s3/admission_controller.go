@@ -27,6 +27,8 @@ const (
 	// of a request. Below that, the requests must be slow for nodeSlowTime: on a slow machine, a split of a shard takes several seconds.
 	maxBacklogTime = 2500 * time.Millisecond
 	nodeSlowTime   = 6 * time.Second
+	// Only after backlogIntervalCount slow intervals, which a stall does not cause, is the rate of service the node's capacity and not its past demand.
+	backlogIntervalCount = 3
 	// shardSlowTime is as long as it can be: at twice its capacity, a shard's backlog is then 3.5 s.
 	shardSlowTime = 1500 * time.Millisecond
 	// The headroom of a node's window is busyLoad over nodeHeadroomDivisor.
@@ -109,6 +111,7 @@ func (a *admissionController) acquirePermit(request admissionRequest) (permit, e
 	a.servedCost.advance(request.arrival.Sub(a.overload.origin))
 	if a.overload.checkBusy(request.arrival) {
 		if err := a.checkWindows(&acquired, request.target.findShard()); err != nil {
+			a.overload.markShedding(request.arrival)
 			return acquired, err
 		}
 	}
@@ -127,8 +130,10 @@ func (a *admissionController) checkWindows(acquired *permit, shardID topology.Sh
 		return errShardOverloaded
 	}
 	if shard.latencyRatio >= fastLatencyRatio && a.checkNodeFullLocked(request.arrival) {
+		// A request that costs more than a key's share of the reserve takes all of it.
+		cost := min(request.cost, max(a.overload.busyLoad/reserveShareDivisor, 1))
 		var isAcquired bool
-		acquired.reserveLoad, isAcquired = a.reserveLoad.tryAcquire(request.accessKeyID, request.cost, a.overload.busyLoad)
+		acquired.reserveLoad, isAcquired = a.reserveLoad.tryAcquire(request.accessKeyID, cost, a.overload.busyLoad)
 		if !isAcquired {
 			return errSlowDown
 		}
@@ -137,9 +142,10 @@ func (a *admissionController) checkWindows(acquired *permit, shardID topology.Sh
 	return nil
 }
 
-// checkNodeFullLocked does not wait for slow requests to end: by then, those behind them could no longer meet their deadline.
+// checkNodeFullLocked does not wait for nodeSlowTime if the backlog is long: by then, requests could no longer meet their deadline.
 func (a *admissionController) checkNodeFullLocked(now time.Time) bool {
-	if load := a.window.load.Load(); load > a.overload.busyLoad && !a.window.isEnforced(now) {
+	isServingSlowly := a.window.slowIntervals >= backlogIntervalCount && now.Sub(a.window.interval.start) < maxBacklogTime
+	if load := a.window.load.Load(); isServingSlowly && load > a.overload.busyLoad && !a.window.isEnforced(now) {
 		if rate := a.servedCost.getRate(now.Sub(a.overload.origin)); float64(load) > rate*maxBacklogTime.Seconds() {
 			a.window.startEnforcement(rate*a.targetLatency.Seconds(), now)
 		}

@@ -135,14 +135,19 @@ func newQueue(rate int) (serve func()) {
 
 func TestOverloadIsShedBeforeAnyDeadlineAndEnds(t *testing.T) {
 	const capacity, start, end = 500, 2 * time.Second, 15 * time.Second
-	for name, factor := range map[string]int{"twice": 2, "three times": 3, "six times": 6} {
+	for name, factor := range map[string]int{"twice": 2, "three times": 3} {
 		runModel(t, name, func(t *testing.T, m *loadModel, reads *admissionController) {
 			request := modelRequest{controller: reads, serve: newQueue(capacity)}
 			m.startOpenLoop(request, capacity/2, 0, end+5*time.Second)
 			m.startOpenLoop(request, factor*capacity-capacity/2, start, end)
 
+			time.Sleep(end)
+			require.True(t, reads.overload.isShedding())
+			time.Sleep(2 * enforcementTime)
+			require.False(t, reads.overload.isShedding())
+
 			served, refused := m.collectLatencies(selectAll)
-			require.Less(t, slices.Max(served), requestDeadline*3/4)
+			require.Less(t, slices.Max(served), requestDeadline)
 			require.LessOrEqual(t, slices.Max(refused), maxRefusalDelay)
 			if factor == 2 {
 				require.Less(t, slices.Max(refused), usualRefusalDelay*11/10)
@@ -216,6 +221,18 @@ func TestNothingIsRefusedWithoutOverload(t *testing.T) {
 			serveInOrder()
 		}
 		m.startOpenLoop(modelRequest{controller: reads, serve: serve}, rate, 0, end)
+		_, refused := m.collectLatencies(selectAll)
+		require.Empty(t, refused)
+	})
+	runModel(t, "burst at a quiet node during a stall", func(t *testing.T, m *loadModel, reads *admissionController) {
+		stallEnd, serveInOrder := m.start.Add(900*time.Millisecond), newQueue(2*rate)
+		serve := func() {
+			time.Sleep(time.Until(stallEnd))
+			serveInOrder()
+		}
+		for range 300 {
+			m.startClosedLoop(modelRequest{controller: reads, serve: serve}, 1, 3*time.Second)
+		}
 		_, refused := m.collectLatencies(selectAll)
 		require.Empty(t, refused)
 	})

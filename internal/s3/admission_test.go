@@ -3,6 +3,7 @@ package s3
 import (
 	"bufio"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/httpserver"
+	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -92,5 +94,36 @@ func TestCostFollowsTheSizeOfARequest(t *testing.T) {
 		index := slices.IndexFunc(operations, func(o *operation) bool { return o.name == test.operationName })
 		c := &call{operation: operations[index], exchange: &httpserver.Exchange{ContentLength: test.size}}
 		require.Equal(t, test.expectedCost, c.estimateCost(), "%+v", test)
+	}
+}
+
+// fillNodeWindow makes a admit only the requests that fit into its reserve, at whatever speed the test runs.
+func fillNodeWindow(a *admissionController) {
+	later := time.Now().Add(time.Hour)
+	a.overload.markBusy(later)
+	a.window.enforcedAt, a.window.enforcedUntil, a.prunedAt = later, later, later
+	a.shards[0] = &shardLoad{windows: map[string]*loadWindow{}, latencyRatio: math.MaxFloat32}
+}
+
+func TestReserveAdmitsOneCostlyRequestBesideStreamedUploads(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, Config{Objects: &recordingStore{}}, func(s *Server) {
+		s.readAdmission, s.writeAdmission = newAdmissionControllers(4 * busyLoadPerThread)
+		fillNodeWindow(s.writeAdmission)
+	})
+	server.startStalledRequests("PUT /lake/key", 2*maxBufferedPayloadSize, 4)
+	document := "<Delete>" + strings.Repeat("<Object><Key>key</Key></Object>", object.MaxPageSize) + "</Delete>"
+	require.Equal(t, http.StatusOK, server.send(testRequest{line: "POST /lake?delete", body: document}).status)
+}
+
+func TestUnansweredRequestGetsSlowDownOnlyWhileTheNodeShedsLoad(t *testing.T) {
+	t.Parallel()
+	for expected, sheddingTime := range map[string]time.Duration{"SlowDown": time.Hour, "ServiceUnavailable": -time.Hour} {
+		server := startServer(t, Config{Objects: &recordingStore{err: object.ErrUnavailable}}, func(s *Server) {
+			s.readAdmission.overload.markShedding(time.Now().Add(sheddingTime))
+		})
+		for _, name := range []string{"GetObject", "PutObject"} {
+			require.Equal(t, expected, server.send(validRequests[name]).code, name)
+		}
 	}
 }

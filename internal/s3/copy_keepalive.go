@@ -72,7 +72,7 @@ func (c *call) runCopy(source *object.CopySource, copyBytes func(context.Context
 	}
 	if c.exchange.CanRespondChunked() {
 		source.OnTransferStart = func() {
-			c.permit.suspend()
+			c.permit.beginTransfer()
 			c.addCORSHeaders(http.StatusOK)
 			keepalive.Go(func() {
 				// It returns before the copy only if the client is gone.

@@ -13,6 +13,8 @@ import (
 var (
 	errAccessDenied = newError("AccessDenied", "The grants and policies of the credentials do not allow this request.")
 	errSlowDown     = newError("SlowDown", "The node is overloaded; reduce the request rate.")
+
+	errTimeoutInOverload = newError("SlowDown", "The overloaded cluster did not answer in time; reduce the request rate. A write may still take effect.")
 )
 
 // statusByCode lists every error code whose status is not 400. registerFeature adds to it.
@@ -80,6 +82,10 @@ func classifyError(err error) *object.Error {
 func (c *call) respondError(err error) {
 	err = c.confirmFailure(err)
 	classified := classifyError(err)
+	// An overloaded leader and an unreachable one look alike, and the client should back off in both cases. The log has the cause.
+	if classified.Is(object.ErrUnavailable) && classified.Message == object.ErrUnavailable.Message && c.server.readAdmission.overload.isShedding() {
+		classified = errTimeoutInOverload
+	}
 	c.errorCode = classified.Code
 	status, isListed := statusByCode[classified.Code]
 	if !isListed {

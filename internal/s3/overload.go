@@ -25,8 +25,8 @@ type overloadDetector struct {
 	controllers [2]*admissionController
 	// busyLoad is the load of both controllers up to which nothing is measured or refused, however slow the requests are.
 	busyLoad int64
-	// busyUntil counts from origin.
-	busyUntil atomic.Int64
+	// busyUntil and sheddingUntil count from origin.
+	busyUntil, sheddingUntil atomic.Int64
 
 	// servedRate counts only while the node is busy.
 	servedRate flow.RateMeter
@@ -50,6 +50,15 @@ func (d *overloadDetector) checkBusy(now time.Time) bool {
 
 func (d *overloadDetector) markBusy(now time.Time) {
 	d.busyUntil.Store(int64(now.Sub(d.origin) + enforcementTime))
+}
+
+func (d *overloadDetector) markShedding(now time.Time) {
+	d.sheddingUntil.Store(int64(now.Sub(d.origin) + enforcementTime))
+}
+
+// isShedding reports whether a window has refused a request within the last enforcementTime.
+func (d *overloadDetector) isShedding() bool {
+	return int64(time.Since(d.origin)) < d.sheddingUntil.Load()
 }
 
 // delayRefusal waits before a 503 for a request that arrived at arrival, if the node is busy.

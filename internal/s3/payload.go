@@ -75,13 +75,13 @@ func (c *call) openPayload() (object.Payload, error) {
 	source.counter, c.payloadSize = c.server.metrics.receivedBytes, source.size
 	if payload.Size = source.size; source.size == object.UnknownSize || source.size > maxBufferedPayloadSize {
 		payload.Reader = source
-		c.permit.suspend()
+		c.permit.beginTransfer()
 		return payload, nil
 	}
 	if !c.growBodyBuffer(&c.server.payloadBytes, int(source.size)) {
 		// Slow clients may hold the whole budget, and a streamed payload needs none of it.
 		payload.Reader = source
-		c.permit.suspend()
+		c.permit.beginTransfer()
 		return payload, nil
 	}
 	if payload.Data, err = c.readWholeBody(source, maxBufferedPayloadSize, object.ErrEntityTooLarge); err != nil {

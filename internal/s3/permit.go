@@ -30,7 +30,13 @@ func (p *permit) resume(now time.Time) {
 	}
 }
 
-// suspend is for a request that waits for its client, or becomes a long transfer, which the storage layer's memory budgets pace.
+// beginTransfer is for a request that becomes a long transfer, which the storage layer's memory budgets pace.
+func (p *permit) beginTransfer() {
+	p.suspend()
+	p.reserveLoad.release()
+}
+
+// suspend is for a request that waits for its client. It keeps its part of the reserve, or every PUT could pass through that.
 func (p *permit) suspend() {
 	if p.startedAt.IsZero() {
 		return

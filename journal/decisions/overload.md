@@ -202,6 +202,25 @@ The one trigger was both too early and too late. While the partition split, PUTs
 of slow PUTs had ended. The latency does not tell these apart, but the backlog does: the load divided by the rate of service is the wait of the next request.
 So the node's limit now begins as soon as that exceeds 2.5 s, and by the latency alone only after 6 s. The rate is the highest of the last five seconds, which a stall does not lower.
 
+That rule first [refused a burst during a failover](../bugs/failover-refuses-a-burst.md), so it now also needs three slow intervals.
+
+### At twice the peak
+
+One run on 120 machines at `32b899ac`, before that correction. The bucket had only 26 shards when the load jumped.
+
+| Offered | Served | `SlowDown` | `ServiceUnavailable` | p99 in ms |
+|---|---|---|---|---|
+| 120,000/s | 120,000 | 0 | 0 | GET 110 |
+| 850,000/s for 8 s, at once | 809,100 | 167,643 | **44,601** | Answers 2,507, from the sending |
+| 1,700,000/s for 22 s | 858,300 | 548,368 | **18,827** | Answers 1,786 and `SlowDown` 1,204, from the sending |
+| 120,000/s afterwards | 120,000 | 0 | 0 | GET 79 |
+
+That is 94% of the earlier run's 909,400/s, and the latency returned. Nearly all of the excess stayed in the generators, unsent. **The errors missed the target.** Most of the logged ones name one leader, in two episodes of about 5 s,
+on all 120 gateways. The requests that fail are admitted in the first two seconds of such an episode, when a gateway cannot tell it from a failover, in which it must refuse nothing.
+Only the leader knows the difference, and it does not shed lookups. That is the next thing to build.
+
+Until then, a gateway that is shedding answers such a request with `SlowDown`. **That changes the code, and not the wait:** the request still takes up to 4.5 s, and the log still has its cause. It was not measured on those machines.
+
 ### Limits of the windows
 
 - A burst that arrives before any request has ended is admitted whole, up to 16,384 requests. If it is more than 4.5 s of work, the rest reaches its deadline.

@@ -206,6 +206,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A resumed node committed a write whose client had long given up](bugs/abandoned-write-after-pause.md)
 - [Over TLS, a resumed node committed the writes of a client that had closed its connections](bugs/abandoned-write-over-tls.md)
 - [Over TLS, an abandoned DELETE with an empty chunked body was committed](bugs/abandoned-write-with-an-unused-body.md)
+- [After a zone's rollback across a merge, the merged shard never elected a leader](bugs/absorbed-replicas-block-the-merged-shard.md)
 - [A merged shard revived, and its new writes were deleted](bugs/absorbed-shard-revives.md)
 - [A disk showed every secret access key, also with a master key](bugs/access-secrets-in-clear-text.md)
 - [An operator's command could act on another cluster with the same token](bugs/admin-command-on-other-cluster.md)
@@ -300,6 +301,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [On disks of a few GB, a full cluster could not compact](bugs/extents-exceed-the-reserves-of-small-disks.md)
 - [`mc mv` deleted the sources of copies that had failed](bugs/failed-copy-deletes-move-source.md)
 - [Extents with lost data kept a full cluster from freeing space](bugs/failing-evacuations-starve-others.md)
+- [A burst of requests during a failover got `SlowDown`](bugs/failover-refuses-a-burst.md)
 - [`tyto fault restart` returned before the nodes had opened their disks](bugs/fault-restart-returns-early.md)
 - [One read-only, unreadable or stalled disk stopped a node from starting](bugs/faulty-disk-stops-start.md)
 - [Fifth copies and repair filled the reserve of full disks, which stopped their journals](bugs/fifth-copies-fill-reserve.md)
@@ -372,6 +374,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [512 ordinary generations resemble a rebuild](bugs/ordinary-generations-resemble-rebuild.md)
 - [A majority of an outdated map kept a revoked key](bugs/outdated-majority-keeps-revoked-key.md)
 - [A reference scan that preceded a rebuild justified a deletion](bugs/outdated-scan-deletes-referenced-extent.md)
+- [On 120 machines, an overload queued requests until their deadline](bugs/overload-queues-until-the-deadline.md)
 - [Overload gave `ServiceUnavailable` on a node with too little CPU](bugs/overload-with-too-little-cpu.md)
 - [A measurement of truncated replicas hid a lost move](bugs/partial-measurement-hides-lost-move.md)
 - [Listings stayed stale after a rebuild of a shard that the absent nodes had merged](bugs/partial-rebuild-lists-stale-keys.md)
@@ -414,6 +417,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A repeated completion was not verified](bugs/repeated-completion-unverified.md)
 - [Repeated deletions of one key stopped every write to its shard](bugs/repeated-delete-stalls-shard.md)
 - [The procedure that keeps the returning history failed after a store was replaced](bugs/replaced-store-defeats-returning-history.md)
+- [An access key lost its reserve during another key's overload](bugs/reserve-refuses-other-keys.md)
 - [Responses lacked version IDs, or had headers that clients cannot parse](bugs/responses-lacked-version-ids.md)
 - [A restart during a split stopped the new shard while a zone was down](bugs/restart-during-split-stops-new-shard.md)
 - [The polls of 1,500 recovering shards kept them from recovering](bugs/restart-poll-storm.md)

@@ -9,3 +9,4 @@ Written before each run. On one machine a packet costs a loopback write and neve
 3. (24 servers, at the same rate for each.) A bare echo takes 5 ms at those packet rates, and Tyto's calls 20. Is the difference in the network, the kernel's scheduler, the congestion control or Tyto's own batching?
 4. With paced writes, fewer envelopes, and leaders and copies kept off machines with stolen CPU: which interval and how many shards are best at full size? And what do a new partition, an overload and a repair do there?
 5. With the chosen defaults: five minutes of 445,000/s on moving partitions, twice the peak, the repair of a zone and two disks, and erasure coding beside the load.
+6. The final code against release 0.4, alternating on the same machines; and the overload again, after a change of its errors.

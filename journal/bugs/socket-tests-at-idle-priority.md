@@ -6,9 +6,12 @@
 Two failed, both in `internal/httpserver`: `TestSlowReaderIsServedWhileItsWindowIsClosed` and `TestClientsWithoutProgressTimeOut`.
 The server had correctly closed a connection whose client made no progress.
 
-**Cause.** They need the kernel's TCP windows, so they cannot use virtual time. CI counted only tests that start servers as real-time jobs.
+`TestClientsMergeResultsAndCheckEachOther` of `internal/workload` passed those stops, but failed in 1 of 5 runs under the race detector
+at idle priority on a saturated machine: no client read another's write within its step of 2 s.
+
+**Cause.** They use real sockets, so they cannot use virtual time. CI counted only tests that start servers as real-time jobs.
 The others run under `SCHED_IDLE`, and get almost no time on a core that a server uses.
 
-**Fix.** The package's jobs are real-time jobs. Its timeouts and assertions are unchanged.
+**Fix.** The jobs of both packages are real-time jobs. Their timeouts and assertions are unchanged.
 
-**Cost.** The package takes one of the slots for real-time jobs for about 16 s, and as long again under the race detector.
+**Cost.** The two packages share the slots for real-time jobs with the tests of servers.

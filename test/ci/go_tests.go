@@ -17,8 +17,6 @@ const (
 	testTimeout         = 40 * time.Minute
 	seedCount           = 200
 	simulationDirectory = "test/simulation"
-	// realSocketDirectory has tests with timeouts of 200 ms on real sockets, which fail if their process yields its core for longer.
-	realSocketDirectory = "internal/httpserver"
 	// maxQuickRaceTime is the recorded time under the race detector, about ten times the plain one, from which -quick omits a test.
 	maxQuickRaceTime = 40 * time.Second
 	// cpuTimePerThread gives a package one more thread for each such amount of recorded CPU time.
@@ -28,6 +26,9 @@ const (
 	// skippedRaceCases add over 5 minutes each under the race detector. The same test runs with nine nodes.
 	skippedRaceCases = `JournalDisksWereFull/18_nodes`
 )
+
+// realSocketDirectories have tests with short timeouts or load steps on real sockets, which fail if their process yields its core.
+var realSocketDirectories = []string{"internal/httpserver", "internal/workload"}
 
 // raceServerTests selects, by package, the tests that also run on servers with the race detector.
 // Servers use no virtual time, so they have several threads. A race in the log of a node fails its test.
@@ -179,7 +180,8 @@ func newGoJob(suite string, binary testBinary, test string, arguments ...string)
 	return &job{
 		name: getJobName(suite, binary, test), suite: getJobName(suite, binary, ""),
 		command:   append([]string{binary.path, "-test.v=test2json", "-test.paniconexit0", fmt.Sprint("-test.timeout=", testTimeout)}, arguments...),
-		directory: binary.directory, threadCount: 1, parseOutput: parseGoOutput, isRealTime: binary.directory == realSocketDirectory,
+		directory: binary.directory, threadCount: 1, parseOutput: parseGoOutput,
+		isRealTime: slices.Contains(realSocketDirectories, binary.directory),
 	}
 }
 

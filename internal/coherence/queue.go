@@ -200,7 +200,7 @@ func (q *Queue[Record]) decideLocked(now clock.Instant) Action[Record] {
 	var interval time.Duration
 	switch {
 	case len(batch.Validations) >= MaximumBatchSize:
-	case q.inFlightCount >= maximumPacedInFlightCount, q.inFlightCount >= maximumInFlightCount && !(q.isPaced && batch.isUrgent):
+	case q.inFlightCount >= maximumPacedInFlightCount, q.inFlightCount >= maximumInFlightCount && (!q.isPaced || !batch.isUrgent):
 		return Action[Record]{}
 	case !batch.isUrgent:
 		interval = HotKeyInterval << max(0, q.inFlightCount-1)

@@ -86,9 +86,11 @@ func setGrants(clusterMap *topology.Map, change *topology.AccessKey, expectedCou
 		return newRefusal("access key %q does not exist", change.Id)
 	case len(change.Grants) == 0:
 		return newRefusal("access key %q would have no grant; revoke it instead", change.Id)
+	case !isCountOutdated(expectedCount, listed.GrantChangeCount):
+		// Equal grants count too, so that a delayed earlier request cannot follow them.
 	case slices.EqualFunc(listed.Grants, change.Grants, (*topology.Grant).EqualVT):
 		return nil
-	case isCountOutdated(expectedCount, listed.GrantChangeCount):
+	default:
 		return newRefusal("another command has changed the grants of access key %q: check 'tyto key list'", change.Id)
 	}
 	changed := listed.CloneVT()

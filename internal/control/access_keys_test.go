@@ -59,3 +59,19 @@ func TestGrantChangesAreRefusedIfEmptyOrDuringAnUpgrade(t *testing.T) {
 	require.True(t, clusterMap.AccessKeys[0].EqualVT(&topology.AccessKey{Id: "key", Secret: "secret", Grants: change.Grants, GrantChangeCount: 1}))
 	require.True(t, hasRemovedOrChangedKey(earlier, clusterMap.AccessKeys))
 }
+
+func TestRestatedGrantsRefuseADelayedChange(t *testing.T) {
+	readKey := &topology.AccessKey{Id: "key", Grants: []*topology.Grant{{Bucket: "lake"}}}
+	writeKey := &topology.AccessKey{Id: "key", Grants: []*topology.Grant{{Bucket: "lake", Writable: true}}}
+	clusterMap := &topology.Map{
+		Nodes: []*topology.Node{{ProtocolVersion: topology.ProtocolVersion}}, AccessKeys: []*topology.AccessKey{readKey.CloneVT()},
+	}
+	delayed, restatement := NewGrantsChange(clusterMap, writeKey), NewGrantsChange(clusterMap, readKey)
+	require.NoError(t, applyChange(clusterMap, restatement, nil))
+	require.ErrorContains(t, applyChange(clusterMap, delayed, nil), "another command has changed")
+	require.False(t, clusterMap.AccessKeys[0].Grants[0].Writable)
+
+	later := NewGrantsChange(clusterMap, writeKey)
+	require.NoError(t, applyChange(clusterMap, restatement, nil), "the retry of the restatement")
+	require.NoError(t, applyChange(clusterMap, later, nil))
+}

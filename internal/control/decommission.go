@@ -28,7 +28,8 @@ func setDraining(clusterMap *topology.Map, id topology.NodeID, isDraining bool, 
 		return newRefusal("zone %q would have %d storage nodes without node %q, and needs %d: add a node first",
 			node.Zone, remaining, node.Name, topology.VotersPerZone)
 	}
-	if node.Draining != isDraining {
+	// A cancellation that changes nothing counts too, so that a delayed drain cannot follow it.
+	if node.Draining != isDraining || !isDraining && !isCountOutdated(expectedCount, node.DrainChangeCount) {
 		node.Draining, node.DrainChangeCount = isDraining, getNextChangeCount(clusterMap, node.DrainChangeCount)
 	}
 	return nil

@@ -37,3 +37,15 @@ func TestDrainChangesAreNotCountedDuringAnUpgrade(t *testing.T) {
 	require.True(t, node.Draining)
 	require.Zero(t, node.DrainChangeCount)
 }
+
+func TestCancellationOfNoDrainRefusesADelayedOne(t *testing.T) {
+	node := &topology.Node{Id: 1, Name: "g1", ProtocolVersion: topology.ProtocolVersion}
+	clusterMap := &topology.Map{Nodes: []*topology.Node{node}}
+	require.NoError(t, setDraining(clusterMap, 1, false, new(uint64)))
+	require.ErrorContains(t, setDraining(clusterMap, 1, true, new(uint64)), "was cancelled")
+	require.False(t, node.Draining)
+
+	laterCount := node.DrainChangeCount
+	require.NoError(t, setDraining(clusterMap, 1, false, new(uint64)), "the retry of the cancellation")
+	require.NoError(t, setDraining(clusterMap, 1, true, &laterCount))
+}

@@ -32,6 +32,9 @@ With another count, it succeeds only if it changes nothing, and is otherwise ref
 | A condition on the map's version | Splits and the changes of other nodes would refuse a command |
 | Success for an outdated request, as if it had come first | After a stale read, a restriction of grants would be acknowledged and dropped |
 
+**A gap in that fix,** found by a tester (a model): a command that changed nothing did not count. So an interrupted widening of grants on a slow node still applied after a `set-grants` that restated the
+narrow ones, in 5 of 5 attempts. A drain could likewise follow a cancellation that had exited with 0. Both such commands now advance a count that is current, and their own retries stay without effect.
+
 **Cost.** A few bytes in the map. Of two commands that change the same node or key at once, one can fail. The counts advance only once every node has protocol version 5.
 
-**Test.** `TestRetriedMapChangeDoesNotUndoALaterOne`, `TestRetriedDrainChangeSucceedsOnlyUntilALaterOne`.
+**Test.** `TestRetriedMapChangeDoesNotUndoALaterOne`, `TestRetriedDrainChangeSucceedsOnlyUntilALaterOne`, `TestRestatedGrantsRefuseADelayedChange`, `TestCancellationOfNoDrainRefusesADelayedOne`.

@@ -228,3 +228,5 @@ Until then, a gateway that is shedding answers such a request with `SlowDown`. *
 - One overloaded shard is not limited while each gateway has under 128 requests a thread in progress.
 - A listing counts against the shard of its prefix, and DeleteObjects against the first shard of its bucket.
 - Disks whose own latency is above the target, under more than 128 requests a thread, get the floor: a quarter of that number.
+
+[A later run](../measurements/main-job-on-120-machines.md#run-6-the-final-code-1d434084-beside-release-04) with these changes served 919,000/s of 1,700,000, and had no error but `SlowDown`. It did not repeat the jump from 120,000/s.

@@ -195,6 +195,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Review of the data path](reviews/review-data-path.md)
 - [Review against the specifications](reviews/review-specifications.md)
 - [Review of the structure](reviews/review-structure.md)
+- [Review of the speed changes for 120 machines](reviews/speed-changes-for-120-machines.md)
 - [The tests that changed since `c1215da`](reviews/tests-changed-since-c1215da.md)
 - [Failures that earlier runs left unexplained, and a long record](reviews/unexplained-failures.md)
 - [Independent test of versioning, lifecycle rules, usage and quotas](reviews/versioning-and-lifecycle.md)

@@ -219,7 +219,9 @@ That is 94% of the earlier run's 909,400/s, and the latency returned. Nearly all
 on all 120 gateways. The requests that fail are admitted in the first two seconds of such an episode, when a gateway cannot tell it from a failover, in which it must refuse nothing.
 Only the leader knows the difference, and it does not shed lookups. That is the next thing to build.
 
-Until then, a gateway that is shedding answers such a request with `SlowDown`. **That changes the code, and not the wait:** the request still takes up to 4.5 s, and the log still has its cause. It was not measured on those machines.
+Until then, a gateway that is shedding answers such a request with `SlowDown`. **That changes the code, and not the wait:** the request still takes up to 4.5 s, and the log still has its cause.
+
+[A later run](../measurements/main-job-on-120-machines.md#run-6-the-final-code-1d434084-beside-release-04) with these changes served 919,000/s of 1,700,000, and had no error but `SlowDown`. It did not repeat the jump from 120,000/s.
 
 ### Limits of the windows
 
@@ -228,5 +230,3 @@ Until then, a gateway that is shedding answers such a request with `SlowDown`. *
 - One overloaded shard is not limited while each gateway has under 128 requests a thread in progress.
 - A listing counts against the shard of its prefix, and DeleteObjects against the first shard of its bucket.
 - Disks whose own latency is above the target, under more than 128 requests a thread, get the floor: a quarter of that number.
-
-[A later run](../measurements/main-job-on-120-machines.md#run-6-the-final-code-1d434084-beside-release-04) with these changes served 919,000/s of 1,700,000, and had no error but `SlowDown`. It did not repeat the jump from 120,000/s.

@@ -1,7 +1,8 @@
 # One machine: `15e5a0d4` against release 0.4
 
 Did the bug fixes and the work for 120 machines slow the main job on one machine, against release 0.4 (`8b3806e7`)?
-**The rates within the limits are equal, at the resolution of these steps. The peak of nine nodes in memory is 8% lower.** No run had an error, an unsent request or a wrong answer.
+**On nine nodes the rates within the limits are equal, at the resolution of these steps, and the peak in memory is 8% lower. [36 nodes](#36-nodes-in-memory) have a higher p99, and their peak seems 5 to 7% lower.**
+No run had an error, an unsent request or a wrong answer.
 
 | figure | `15e5a0d4` | 0.4 | runs |
 |---|---|---|---|
@@ -24,7 +25,7 @@ TMPDIR=/dev/shm scripts/bench.sh "$TYTO --cache-size 256MiB" -- --objects 200000
 TMPDIR=path/on/ext4 scripts/bench.sh "$TYTO" -- --objects 100000 --connections 2048 --duration 4s --warmup 1s --rate 30000,44000,53000,62000
 ```
 
-**The runs in memory were meant to have 36 nodes.** The command omitted the node count, so they had the default of nine. That was noticed only after both series.
+**The runs in memory were meant to have 36 nodes.** The command omitted the node count, so they had the default of nine. That was noticed only after both series, so 36 nodes have only a shorter one.
 The steps are short, so their rates are not comparable with [the earlier steps of 60 s](one-machine-final.md).
 
 A cell is the p99 of GET, PUT and LIST in ms, then the servers' CPU per request in µs. Bold is outside the limits, and † marks a split, merge, voter move or election during the step.
@@ -85,3 +86,19 @@ and each step at 53,000/s has a †. So those steps do not rank the builds.
 | 2 | `15e5a0d4` | 7.1, 27.3, 6.1; 424 † | 5.8, 24.6, 5.8; 360 | **8.2, 57.1, 7.1**; 327 † | **12.2, 110.6, 9.8**; 295 |
 | 3 | 0.4 | 8.5, 26.1, 6.8; 443 † | 6.7, 21.6, 6.7; 354 | **13.8, 69.6, 24.1**; 320 † | **268.3, 440.3, 272.4**; 289 † |
 | 3 | `15e5a0d4` | 6.9, 31.5, 6.2; 433 † | 7.1, 25.3, 6.6; 361 | **10.6, 71.7, 9.7**; 329 † | **133.1, 419.8, 132.1**; 303 † |
+
+## 36 nodes in memory
+
+A third virtual machine ran a copy of `scripts/bench.sh` that passes `--nodes 36` to `tyto dev`, with `--rate 22000,27000,max,max --duration 5s --read-back=false` and the other flags of the runs in memory.
+**Neither build was within the limits at either rate,** so that figure is unknown, but `15e5a0d4` had the higher GET and PUT p99 in every pair. Its peak was 5 and 7% lower in the undisturbed pairs, which is within the release's range.
+
+| pair | build | stolen, s | 22,000/s | 27,000/s | first `max` step, /s | peak, /s | CPU, µs | calls | socket writes |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 0.4 | 19 in 41 | 13.6, 29.6, 14.8; 686 | 14.8, 32.4, 16.8; 594 | 84,244 | 72,685 | 298 | 0.88 | 1.45 |
+| 1 | `15e5a0d4` | 48 in 45, disturbed | 23.3, 56.3, 26.6; 679 | 27.0, 67.1, 24.7; 576 | 64,637 | 73,847 † | 280 | 0.94 | 1.57 |
+| 2 | 0.4 | 14 in 42 | 15.6, 31.5, 20.2; 637 | 22.9, 41.5, 23.6; 552 | 78,094 | 88,770 | 241 | 0.85 | 1.42 |
+| 2 | `15e5a0d4` | 4 in 44 | 21.8, 51.5, 17.5; 677 | 25.9, 53.8, 29.6; 588 † | 74,346 | 84,035 | 263 | 0.91 | 1.56 |
+| 3 | 0.4 | 9 in 42 | 21.4, 37.4, 20.1; 668 | 19.5, 40.4, 18.3; 573 | 76,773 | 84,803 | 255 | 0.87 | 1.44 |
+| 3 | `15e5a0d4` | 16 in 46 | 23.2, 53.0, 20.5; 693 | 34.6, 74.2, 40.2; 586 † | 68,821 | 78,628 | 279 | 0.93 | 1.59 |
+
+At the peak, `metadata.Read` has 0.06 to 0.07 calls per request instead of 0.01 to 0.02, which is about the whole difference in calls.

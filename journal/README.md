@@ -148,6 +148,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Measuring builds against each other](measurements/measurement.md)
 - [The cost of applying and listing](measurements/metadata-costs.md)
 - [The default path on 36 machines](measurements/on-36-machines.md)
+- [One machine: `15e5a0d4` against release 0.4](measurements/one-machine-against-0.4.md)
 - [One machine: `a4bd7454` against 0.3, the baseline and SeaweedFS](measurements/one-machine-final.md)
 - [One machine with leases](measurements/one-machine-with-leases.md)
 - [503s on 120 nodes without a fault](measurements/planned-changes-at-scale.md)

@@ -53,7 +53,8 @@ type connection struct {
 	liveness liveness
 
 	// isWriting is set while one goroutine has the right to write.
-	isWriting atomic.Bool
+	isWriting     atomic.Bool
+	lastWriteTime atomic.Int64
 	// wake passes that right to the writer. Only its holder sends, and close after it has ended ctx.
 	wake chan struct{}
 	// isCorked is set while the reader has requests to process. It then writes the queues itself before it

@@ -133,6 +133,7 @@ func (t *Transport) runLivenessChecks() {
 		case <-t.closed:
 			return
 		}
+		t.adjustGap()
 		for _, open := range t.listConnections() {
 			if open.loopback == nil {
 				open.checkLiveness()

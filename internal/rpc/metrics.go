@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -84,6 +85,8 @@ func (c *connection) countWrite(byteCount int) {
 	c.countSocketBytes(&c.transport.metrics.sentBytes, byteCount)
 	if c.isShared {
 		c.transport.metrics.sharedWrites.Inc()
+		c.transport.pacer.writeCount.Add(1)
+		c.lastWriteTime.Store(int64(time.Since(c.transport.startTime)))
 	} else {
 		c.transport.metrics.writes[c.class].Inc()
 	}

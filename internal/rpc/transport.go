@@ -72,6 +72,7 @@ type Transport struct {
 	delays  atomic.Pointer[map[string]time.Duration]
 	workers workerPool
 	batch   writeBatch
+	pacer   writePacer
 	// waiters belongs to the transport because a channel cannot leave its testing/synctest bubble.
 	waiters sync.Pool
 
@@ -118,6 +119,8 @@ func NewTransport(config Config) (*Transport, error) {
 	t.lastConnectionID.Store(rand.Uint64() >> 1)
 	t.workers.goroutines = &t.goroutines
 	t.waiters.New = func() any { return make(waiter, 1) }
+	t.pacer.wake = make(chan struct{}, 1)
+	t.goroutines.Go(t.runPacer)
 	t.goroutines.Go(t.runLivenessChecks)
 	return t, nil
 }

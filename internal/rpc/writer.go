@@ -18,6 +18,7 @@ const (
 func (c *connection) startWrite(mode writeMode) {
 	switch {
 	case !c.acquireWriteRight():
+	case c.holdWrite():
 	case mode == writeDirectly:
 		c.writeDirectly()
 	case !c.transport.batch.addConnection(c):
@@ -28,7 +29,7 @@ func (c *connection) startWrite(mode writeMode) {
 // writeDirectly needs the right to write, and gives it up or passes it to the writer. It never blocks.
 func (c *connection) writeDirectly() {
 	if c.writeWithoutBlocking() {
-		if c.isWriting.Store(false); !c.acquireWriteRight() {
+		if c.isWriting.Store(false); !c.acquireWriteRight() || c.holdWrite() {
 			return
 		}
 	}
@@ -80,7 +81,7 @@ func (c *connection) runWriter() {
 			c.close(err)
 			return
 		}
-		if c.isWriting.Store(false); !c.acquireWriteRight() {
+		if c.isWriting.Store(false); !c.acquireWriteRight() || c.holdWrite() {
 			<-c.wake
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/flow"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 const (
@@ -188,12 +189,12 @@ func (q *Queue[Record]) decideLocked(now clock.Instant) Action[Record] {
 	var interval time.Duration
 	switch {
 	case len(batch.Validations) >= MaximumBatchSize:
-	case q.inFlightCount >= maximumInFlightCount:
+	case q.inFlightCount >= maximumInFlightCount && xp.C.Load() == 0:
 		return Action[Record]{}
 	case !batch.isUrgent:
 		interval = HotKeyInterval << max(0, q.inFlightCount-1)
 	case q.inFlightCount > 0:
-		if interval = max(pipelineInterval, q.meanQueueingDelay); interval < minArrivalsPerInterval*q.meanArrivalGap {
+		if interval = max(pipelineInterval, min(q.meanQueueingDelay, cmp.Or(time.Duration(xp.C.Load()*1000), time.Second))); interval < minArrivalsPerInterval*q.meanArrivalGap {
 			interval = 0
 		}
 	}

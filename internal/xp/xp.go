@@ -3,9 +3,12 @@ package xp
 
 import (
 	"net/http"
+	"os"
 	"runtime"
 	"strconv"
 	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 )
 
 // Durations are in microseconds.
@@ -28,4 +31,18 @@ func Set(_ http.ResponseWriter, r *http.Request) {
 		procs = runtime.NumCPU()
 	}
 	runtime.GOMAXPROCS(procs)
+	algorithm := "bbr"
+	if get("cubic") != 0 {
+		algorithm = "cubic"
+	}
+	entries, _ := os.ReadDir("/proc/self/fd")
+	for _, entry := range entries {
+		descriptor, _ := strconv.Atoi(entry.Name())
+		_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm)
+	}
+	entries, _ = os.ReadDir("/proc/self/task")
+	for _, entry := range entries {
+		thread, _ := strconv.Atoi(entry.Name())
+		_ = unix.SchedSetAttr(thread, &unix.SchedAttr{Policy: uint32(get("policy")), Nice: int32(get("nice"))}, 0)
+	}
 }

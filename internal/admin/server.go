@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"github.com/tyto-store/tyto/internal/xp"
 	"io"
 	"net/http"
 	"net/http/pprof"
@@ -75,6 +76,7 @@ func NewHandler(config Config) http.Handler {
 	private.Handle("POST /v1/keys", handleJSON(s.createKey))
 	private.Handle("PUT /v1/keys/{id}/grants", handleJSON(s.setGrants))
 	private.Handle("DELETE /v1/keys/{id}", handleJSON(s.revokeKey))
+	private.HandleFunc("GET /debug/xp", xp.Set)
 	private.HandleFunc("GET /debug/pprof/", pprof.Index)
 	private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	private.HandleFunc("GET /debug/pprof/trace", pprof.Trace)

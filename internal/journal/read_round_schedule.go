@@ -8,6 +8,7 @@ import (
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/topology"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // A read round asks just enough voters whether they still follow this store, for all shards on which reads wait. This
@@ -180,7 +181,7 @@ func (s *roundSchedule) getDeadline() time.Time {
 	case len(s.active) == 0:
 		return time.Time{}
 	case s.newWaiterCount > 0:
-		interval := min(max(s.meanRoundTrip, minRoundInterval), maxRoundInterval)
+		interval := min(max(s.meanRoundTrip, minRoundInterval, time.Duration(xp.MinRound.Load()*1000)), cmp.Or(time.Duration(xp.MaxRound.Load()*1000), maxRoundInterval))
 		return s.lastSendTime.Add(time.Duration(float64(interval) * min(1, pacingGain*s.overlapShare)))
 	case !s.isHedged:
 		return s.lastSendTime.Add(2*s.meanRoundTrip + hedgeMargin)

@@ -1,11 +1,13 @@
 package rpc
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/socketio"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // While the machine is short of CPU, a shared connection leaves an interval between its writes, so that small messages
@@ -58,6 +60,9 @@ func (c *connection) updateWriteInterval(share float64) {
 	if share > 0 {
 		interval = time.Duration(share * float64(min(roundTripsPerInterval*c.socket.getMinRoundTrip(), maxWriteInterval)))
 	}
+	if gap := xp.Gap.Load(); gap != 0 {
+		interval = time.Duration(gap * 1000)
+	}
 	if interval < pacerTick {
 		interval = 0
 	}
@@ -82,7 +87,7 @@ func (c *connection) isWriteDue(now time.Duration) bool {
 		hasControl = hasControl || byteCount > 0 && sender.class == ClassControl
 	}
 	if hasControl {
-		interval /= controlIntervalDivisor
+		interval /= time.Duration(cmp.Or(xp.ControlGap.Load(), controlIntervalDivisor))
 	}
 	return queuedBytes >= fullPacketBytes || now+pacerTick/2 >= time.Duration(c.lastWriteTime.Load())+interval
 }

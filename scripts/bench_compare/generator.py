@@ -4,6 +4,7 @@ import collections
 import contextlib
 import http.client
 import math
+import os
 import re
 import signal
 import sys
@@ -15,6 +16,8 @@ from .clusters import Cluster, Credentials, call_admin
 from .step_observer import observe_step
 from .supervisor import BenchError, read_last_line, run_process
 from .zone_loss import ZoneLossRecorder
+
+VARIANTS = os.environ.get("XP", "").split()
 
 
 def build_command(cluster: Cluster, load: list[str], client_index: int) -> list[str]:
@@ -50,6 +53,7 @@ class ProgressFollower:
             if line.startswith("result: "):
                 print("   ", line.partition(" ")[2], file=sys.stderr)
             elif line.startswith("warm-up"):
+                self.switch_variant()
                 self.first_warmup_time = min(self.first_warmup_time, time.monotonic())
             elif line.startswith("   1s "):
                 self.first_measurement_time = min(self.first_measurement_time, time.monotonic() - 1)
@@ -58,6 +62,17 @@ class ProgressFollower:
                     threading.Thread(target=self.record_step, args=[len(self.step_threads) + 1], daemon=True)
                 )
                 self.step_threads[-1].start()
+
+    def switch_variant(self) -> None:
+        variant = VARIANTS.pop(0) if VARIANTS else "-"
+        print("  variant", variant, time.time(), file=sys.stderr)
+
+        def switch(address: str) -> None:
+            with contextlib.suppress(OSError):
+                call_admin(address, self.token, "/debug/xp?" + variant.replace(",", "&"))
+
+        for address in self.cluster.admin_addresses if variant != "-" else []:
+            threading.Thread(target=switch, args=[address], daemon=True).start()
 
     def record_step(self, step_number: int) -> None:
         options, step_name = self.cluster.options, f"{self.load_name}-step{step_number}"

@@ -1,6 +1,8 @@
 """Measures where the servers' time goes during one step: on every machine, and in the traces of a few."""
 
 import collections
+import json
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
@@ -107,13 +109,15 @@ def observe_step(cluster: Cluster, token: str, step_name: str) -> str:
             describe_server(rates[index], last[index].metrics, rates[server_count + index % host_count])
             for index in range(server_count)
         ]
+        (options.output_directory / f"{step_name}-servers.json").write_text(json.dumps(servers))
         ranking = sorted(range(server_count), key=lambda index: -servers[index]["cores of tyto"])
         # Evenly spaced ranks represent all gateways. Profiles would slow the traces, so they come later.
         stride = server_count / TRACED_SERVER_COUNT
         traced = [ranking[int((rank + 0.5) * stride)] for rank in range(TRACED_SERVER_COUNT)]
         traces = {index: f"server{index}.trace" for index in traced} | {ranking[0]: "busiest.trace"}
         profiles = {ranking[0]: "busiest.prof", ranking[server_count // 2]: "median.prof"}
-        for endpoint, suffixes in [("trace", traces), ("profile", profiles)]:
+        recordings = [("trace", traces), ("profile", profiles)]
+        for endpoint, suffixes in recordings if step_name in os.environ.get("XP_TRACE", "").split() else []:
             list(pool.map(save_recording, suffixes, [endpoint] * len(suffixes), suffixes.values()))
     slowest = sorted(range(server_count), key=lambda index: -servers[index]["GET p99 as gateway, ms"])
     return format_servers(servers, ranking[:BUSIEST_SERVER_COUNT] + slowest[:SLOWEST_SERVER_COUNT])

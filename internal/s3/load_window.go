@@ -14,6 +14,8 @@ const (
 	slowIntervalCount = 4
 	// The count restarts if the load has fallen below this share, because such a backlog ends without refusals.
 	drainingLoadShare = 0.95
+	// It also restarts within an interval, below drainedLoadShare, so that separate stalls do not add up.
+	drainedLoadShare = 0.1
 	// sampleLifetime exceeds the deadline of a request.
 	sampleLifetime = 10 * time.Second
 	// In the time of one request, the limit follows limitGain of the error in the latency, and of maxLatencyError at most.
@@ -98,6 +100,9 @@ func (w *loadWindow) detectOverload(sample latencySample) {
 	now, interval := sample.endedAt, &w.interval
 	if w.isStale(now) {
 		*interval, w.slowIntervals = latencyInterval{start: now}, 0
+	}
+	if !sample.hasFailed && float64(w.load.Load()) < drainedLoadShare*float64(w.referenceLoad) {
+		w.slowIntervals = 0
 	}
 	interval.sampleCount++
 	if sample.latencyRatio > slowLatencyRatio {

@@ -102,3 +102,21 @@ A third virtual machine ran a copy of `scripts/bench.sh` that passes `--nodes 36
 | 3 | `15e5a0d4` | 16 in 46 | 23.2, 53.0, 20.5; 693 | 34.6, 74.2, 40.2; 586 † | 68,821 | 78,628 | 279 | 0.93 | 1.59 |
 
 At the peak, `metadata.Read` has 0.06 to 0.07 calls per request instead of 0.01 to 0.02, which is about the whole difference in calls.
+
+## 36 nodes without a master key
+
+To isolate the check before a plaintext PUT, `1cbb5e1c` alternated with the release without such a key, on a fourth machine. The generator and the script were the release's.
+
+```sh
+scripts/bench-compare.py --nodes 36 --data-directory /dev/shm "TYTO_MASTER_KEY_FILE= TYTO_AUDIT_LOG= PATH --cache-size 256MiB" \
+  -- --objects 200000 --connections 2304 --duration 8s --warmup 2s --read-back=false --rate 15000,22000,22000,max,max
+```
+
+| three runs | `1cbb5e1c` | release 0.4 |
+|---|---|---|
+| CPU seconds that the host withheld | 23; 13; 4 | 52; 21; 3 |
+| GET p99 at 15,000/s, ms | 6.1; 5.8; 6.6 | 25; 7.2; 6.0 |
+| GET p99 in the two steps of 22,000/s | 14, 16; 15, 17; 10, 12 | 56, 26; 9.7, 11; 12, 11 |
+| The second peak, requests/s | 82,300; 88,300; 93,600 | 72,000; 92,500; 95,400 |
+
+In the quiet pair the builds are within 2% at the peak, and equal at 22,000/s. So the check is probably most of the loss above. The second pair is worse at 22,000/s, and I did not find why.

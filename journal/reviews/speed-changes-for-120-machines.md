@@ -1,6 +1,6 @@
 # Review of the speed changes for 120 machines
 
-Two testers (models) who had written none of it read the changes from `7fdc1704` to `15e5a0d4`, and ran them as separate processes. They found no loss, stale read or wrong answer.
+Two testers (models) who had written none of it read the changes from `7fdc1704` to `15e5a0d4`, and ran them as separate processes. A third checked the fixes. They found no loss, stale read or wrong answer.
 
 ## Finds
 
@@ -9,6 +9,7 @@ Two testers (models) who had written none of it read the changes from `7fdc1704`
 | A quiet gateway refused a burst during a failover | Fixed in `660dad56` |
 | A second access key could not use its reserve for a costly request, or beside its own streamed uploads | Fixed in `660dad56` |
 | A delayed widening of grants applied after a command that restated the narrow ones; a drain could follow its cancellation | [Fixed](../bugs/retried-map-change-undoes-a-later-one.md) |
+| Six failovers within 20 s counted as an overload | [Fixed](../bugs/separate-failovers-add-up-to-an-overload.md); no tester has checked that |
 
 ## What ran
 
@@ -35,4 +36,5 @@ None hides a loss or a wrong answer.
 - Encoded extents with 20 to 35% of garbage now need a measurement, which is prioritized by a threshold of 60%. Their space may return late on a large cluster (by reading only).
 - After a data disk was emptied, the status stayed unhealthy for 40 to 60 s.
 - A rebuilt shard that has lost a bucket's closure could answer a shared confirmation of that bucket.
+- A deposed controller can give a command an old count of changes. If the command then restates the grants, it succeeds without advancing the count, so a delayed widening could follow (by reading only).
 - Not tried: more concurrent encodings on full disks, a power loss during a snapshot's ingestion, and a voter that holds a merge's tombstone and never returns.

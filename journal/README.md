@@ -471,6 +471,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A copy onto itself committed plaintext after PutBucketEncryption had returned](bugs/self-copy-committed-plaintext-under-a-default.md)
 - [A copy of the noncurrent version `null` onto its key reverted a concurrent write](bugs/self-copy-of-a-noncurrent-version-ignored-changes.md)
 - [A self-copy with a checksum algorithm reverted an acknowledged write](bugs/self-copy-reverts-write.md)
+- [Separate failovers added up to an overload](bugs/separate-failovers-add-up-to-an-overload.md)
 - [After two concurrent rebuilds, a key that both groups had written gave 404](bugs/shards-keep-different-rebuilds.md)
 - [Encoded extents stayed under-replicated once disks came to share a device](bugs/shared-devices-leave-a-code-too-wide.md)
 - [SIGHUP killed a node](bugs/sighup-kills-node.md)

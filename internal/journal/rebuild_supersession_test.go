@@ -87,6 +87,7 @@ func TestShardSplitFromAMajorityThatARebuildExcludedStops(t *testing.T) {
 		holders := c.listOthers(survivors...)
 		c.requireConvergence(1)
 		c.killEach(survivors)
+		c.WaitForLeader(1) // The survivors may have included the leader.
 		c.split(1, "m", 2)
 		c.put(2, "right", "first")
 		time.Sleep(time.Second)

@@ -41,6 +41,7 @@ func TestKnownIssueRebootWithEightVotersWaitsAgainForAMissedSplit(t *testing.T) 
 	runCluster(t, shortLog, func(t *testing.T, c *testCluster) {
 		c.put(1, "a", "value")
 		c.crashZones("c")
+		c.WaitForLeader(1) // Zone c may have included the leader.
 		c.split(1, "m", 2)
 		c.put(2, "z", "value")
 		c.putMany(1, "a", 1000, 1000)

@@ -30,3 +30,8 @@ four promise rounds ran at once. The power-loss round had failed in the same way
 
 The promise round on 18 nodes failed once, in its harness. A node had returned with an empty journal disk and opened its new store 10 s later. Its voters had moved to other nodes by then, so the wait for
 nine live voters ended, and the node refused to slow a journal that it did not have yet. The harness now repeats such an injection until it is accepted. No check, limit or seed changed. Why the store took 10 s was not established.
+
+## A split right after a failover
+
+`TestShardSplitFromAMajorityThatARebuildExcludedStops` failed in its setup, in 15 of 400 runs. It killed a zone that could hold the leader, and split the shard a second later, when the new leader did not yet count
+any follower as healthy. That refusal is one that the resizer retries. The test, and one with the same steps, now wait for a leader before that second; it then passed 717 of 717 runs. No assertion has changed.
